@@ -106,6 +106,25 @@ class ContractGateTest {
     }
 
     @Test
+    void aHelperIsFoundOnItsCallersSearchPath() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + """
+                CREATE SCHEMA billing;
+                CREATE FUNCTION billing.counted() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM public.items); END $$;
+                CREATE FUNCTION billing.checked() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN counted(); END $$;
+                CREATE FUNCTION checked() RETURNS integer LANGUAGE sql AS 'SELECT 1';
+                CREATE FUNCTION stock() RETURNS integer LANGUAGE plpgsql SET search_path = billing, public AS $$ BEGIN RETURN checked(); END $$;
+                CREATE VIEW summary AS SELECT stock();
+                CREATE FUNCTION other() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN checked(); END $$;
+                CREATE VIEW unrelated AS SELECT other()""", TABLES).adopt().migrate(TO_GOODS)) {
+            assertThat(rig.mirror().contractBlockers())
+                    .singleElement()
+                    .asString()
+                    .contains("view summary")
+                    .doesNotContain("unrelated");
+        }
+    }
+
+    @Test
     void aSequenceThatStaysNeverReachesTheIdsOfAMovesNewStore() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver().contract()) {
             Database next = rig.next.getFirst();

@@ -26,10 +26,12 @@ class MovedBehaviourTest {
                 "ALTER TABLE things ALTER code TYPE varchar(8), ALTER code SET DEFAULT 'A-' || nextval('counter')",
                 "NEW.code := right('000000' || nextval('public.counter'), 6)",
                 "NEW.code := lpad(nextval('counter')::text, 6, '0') || '-' || NEW.id % 10",
-                "NEW.code := lpad((nextval('counter') % 1000000)::text, 6, '0')"
+                "NEW.code := lpad((nextval('counter') % 1000000)::text, 6, '0')",
+                "DECLARE n bigint := nextval('counter'); BEGIN n := n * 10 + n % 7; NEW.code := lpad(n::text, 8, '0'); END",
+                "DECLARE n bigint := nextval('counter'); BEGIN NEW.code := n % 7 || to_char(n, 'FM000000'); END"
             })
     void aNumberOfFixedWidthNeedsASequenceThatKnowsIt(String numbering) throws SQLException {
-        try (PlanningRig rig = rig(numbering.startsWith("NEW") ? TRIGGER.formatted(numbering, "") : numbering)) {
+        try (PlanningRig rig = rig(numbering.startsWith("ALTER") ? numbering : TRIGGER.formatted(numbering, ""))) {
             assertThatThrownBy(rig::plan).hasMessageContainingAll("things.code", "MAXVALUE");
 
             rig.old.getFirst().alter("ALTER SEQUENCE counter MAXVALUE 999999");
@@ -72,6 +74,8 @@ class MovedBehaviourTest {
                 TRIGGER.formatted("""
                 DECLARE n bigint := nextval('counter'); y text := to_char(now(), 'YYYY'); turn bigint := nextval('counter');
                 BEGIN NEW.digit := n % 10; NEW.digit := nextval('counter') % 4; turn := turn % 4; NEW.digit := turn;
+                NEW.digit := (nextval('counter') - 1) % 4 + 1; NEW.digit := cast(nextval('counter') / 100 AS int) % (SELECT 4);
+                NEW.digit := mod(1 + nextval('counter'), 4);
                 NEW.block := n / 1000000; NEW.letter := n % 7; NEW.code := y || to_char(now(), 'MM') || n; END""", "")
                         + "; ALTER TABLE things ADD digit smallint, ADD block smallint, ADD letter char(1), ALTER code TYPE text")) {
             rig.expand();

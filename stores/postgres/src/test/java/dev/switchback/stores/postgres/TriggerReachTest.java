@@ -47,6 +47,8 @@ class TriggerReachTest {
                 v := NEW.donor; IF v IS NULL THEN v := NEW.thing_id; END IF; UPDATE things SET total = 1 WHERE id = v
                 DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE price = NEW.price)
                 UPDATE things SET total = 1 WHERE id = 0
+                UPDATE things SET total = 1 WHERE id = CASE WHEN NEW.price = 0 THEN 0 ELSE NEW.thing_id END
+                IF NEW.price = 0 THEN v := 0; ELSE v := NEW.thing_id; END IF; UPDATE things SET total = 1 WHERE id = v
                 PERFORM add(NEW.donor, NULL)
                 PERFORM add_up(NEW.donor)""")).isEmpty();
     }

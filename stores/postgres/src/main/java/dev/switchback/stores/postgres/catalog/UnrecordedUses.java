@@ -20,7 +20,10 @@ record UnrecordedUses(Session session, List<String> dropped) {
             "(?i)\\b(?:(?<!DISTINCT )FROM|JOIN|UPDATE|(?:INSERT|MERGE) INTO) (?:ONLY )?(?<name>%1$s(?:\\.%1$s)?+)"
                     .formatted(NAME));
 
-    /** It {@code calls} the function that was asked about if the server has recorded that. */
+    /**
+     * @param visible its bare name means it on our search path, or else nothing there, so that only another path can give it a meaning
+     * @param calls the server has recorded that it calls the function that was asked about
+     */
     private record Routine(
             long id,
             String schema,
@@ -30,11 +33,15 @@ record UnrecordedUses(Session session, List<String> dropped) {
             String body,
             boolean calls,
             String path) {
-        boolean isCalledIn(String text) {
-            return SqlText.mentions(text).stream()
+        boolean isCalledBy(Routine caller) {
+            boolean isOnItsPath = Pattern.compile(",")
+                    .splitAsStream(caller.path())
+                    .map(each -> each.strip().replace("\"", ""))
+                    .anyMatch(each -> each.equals(schema) || each.equals("$user"));
+            return SqlText.mentions(caller.body()).stream()
                     .anyMatch(each -> each.called()
                             && each.name().equals(name)
-                            && (each.schema() == null ? visible : schema.equals(each.schema())));
+                            && (each.schema() == null ? visible || isOnItsPath : schema.equals(each.schema())));
         }
     }
 
@@ -67,7 +74,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
     private void addWithCallers(Routine routine, Set<String> ids) {
         if (ids.add(Long.toString(routine.id()))) {
             candidates(List.of(routine.name()), routine.id()).stream()
-                    .filter(caller -> caller.calls() || routine.isCalledIn(caller.body()))
+                    .filter(caller -> caller.calls() || routine.isCalledBy(caller))
                     .forEach(caller -> addWithCallers(caller, ids));
         }
     }

@@ -262,11 +262,12 @@ final class TriggerReach {
                     .flatMap(Phrase::outcomes)
                     .filter(each -> !each.at(0).is("null"))
                     .toList();
-            // Beside a real value, a blank one only stands in until that is known.
-            List<Phrase> real = outcomes.stream()
-                    .filter(each ->
-                            each.size() > 1 || !BLANKS.contains(each.at(0).text()))
-                    .toList();
+            // Beside a real value, a blank one only stands in until that is known, unless a condition chooses it.
+            boolean isChosen = expressions.stream()
+                    .flatMap(Phrase::withInner)
+                    .anyMatch(part -> part.placesOf("case").findAny().isPresent());
+            List<Phrase> real =
+                    outcomes.stream().filter(each -> isChosen || !isBlank(each)).toList();
             return (real.isEmpty() ? outcomes : real).stream().allMatch(outcome -> hasOwn(outcome, followed));
         }
 
@@ -287,12 +288,25 @@ final class TriggerReach {
             List<Phrase> sources = value.owner() == null ? assignedTo(value.name()) : List.of();
             if (!sources.isEmpty()) {
                 Set<String> further = new HashSet<>(followed);
-                return !further.add(value.name()) || isOwn(sources, further);
+                return !further.add(value.name()) || (!isBlankedInABranch(value.name()) && isOwn(sources, further));
             }
             return tables.stream().anyMatch(table -> placementOf(table).equals(value.name()))
                     || (given
                             && tables.stream()
                                     .noneMatch(table -> table.storedNames().contains(value.name())));
+        }
+
+        private static boolean isBlank(Phrase expression) {
+            return expression.size() == 1 && BLANKS.contains(expression.at(0).text());
+        }
+
+        private boolean isBlankedInABranch(String variable) {
+            return statements.stream()
+                    .anyMatch(statement -> statement
+                            .placesOf("then", "else")
+                            .mapToObj(branch -> statement.from(branch + 1))
+                            .anyMatch(rest -> rest.at(0).is(variable)
+                                    && rest.placesOf("=").anyMatch(sign -> sign <= 2 && isBlank(rest.from(sign + 1)))));
         }
 
         private List<Phrase> assignedTo(String variable) {

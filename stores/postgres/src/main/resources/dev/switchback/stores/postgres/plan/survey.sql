@@ -53,8 +53,8 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
              steps = 0 OR regexp_replace(statement, '(?i)nextval\s*\([^()]*\)|\mnew\s*\.\s*("[^"]+"|\w+)|::\s*\w+|[-+]\s*\d+|\m(coalesce|select|into|strict)\M|[:=(),\s]', '', 'g') = '',
              statement
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
-           -- The remainder of what goes in its gap, and of nothing else.
-           concat('\m%1$s[)\s]*(::\s*\w+[)\s]*)?%%\s*\d|\mmod\s*\([(\s]*%1$s') folding,
+           -- A remainder whose left side holds what goes in the gap: directly, or within the brackets that close before the sign.
+           concat('\m%1$s(([^()]|\([^()]*\))*\))*(\s*(::|[*/])\s*\w+)*\s*%%\s*[\w(]|\mmod\s*\([^,]*\m%1$s') folding,
            LATERAL (
              WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
              variable(name, source) AS (
@@ -64,11 +64,12 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
              spelled(statement, steps) AS (
                SELECT part, 0 FROM written WHERE part ~* '\mnew\s*\.'
                UNION
-               SELECT regexp_replace(statement, use, source, 'i'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
+               SELECT regexp_replace(statement, use, source, 'gi'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
                WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval'
-                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* format(folding, variable.name)))
+                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* use
+                                   AND regexp_replace(again.source, format(folding, variable.name || '\M'), ' ', 'gi') !~* use))
              SELECT statement, steps FROM spelled
-             WHERE statement !~* format(folding, 'nextval\s*\([^()]*\)') OR statement ~* '\m(lpad|rpad)\s*\(') spelled,
+             WHERE regexp_replace(statement, format(folding, 'nextval\s*\([^()]*\)'), ' ', 'gi') ~* 'nextval' OR statement ~* '\m(lpad|rpad)\s*\(') spelled,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
            regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
