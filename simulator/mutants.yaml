@@ -280,6 +280,7 @@
   file: core/Gates.java
   text: 'if (migration.roundFollowsCutover()) {'
   replacement: 'if (true) {'
+  test: core GatesTest#aRoundAskedForBeforeTheCutoverWasReportedDoesNotCount
 - name: gate-window
   rule: Contract waits for the window
   file: core/Gates.java

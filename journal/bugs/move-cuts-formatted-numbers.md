@@ -29,3 +29,7 @@ The fix's first tester (a model) saw `varchar(255)` refused as too narrow, and a
 
 Leaving out every statement with a remainder also hid `lpad(nextval(...)) || branch % 10`, whose numbers then repeated. A tester of fixes (a model) showed it (`links-check-digit-hides-cut-number`).
 Only a remainder of the sequence's value itself is now left out, and not under `lpad`. Two more cases of `aNumberOfFixedWidthNeedsASequenceThatKnowsIt` failed before that.
+
+That narrowing was a regression: `(nextval(...) - 1) % 4 + 1` capped the old sequence at 8,205 again (`links-round-robin-from-one-caps-sequence`). And `n := n * 10 + n % 7` still hid an `lpad`
+(`links-appended-check-digit-hides-cut-number`). A later tester of fixes (a model) found both. Each remainder whose left side holds the value is now cut out of the text, and the statement or
+the variable counts if the value is still there. Three cases of `MovedBehaviourTest` failed before that. The tester also saw `lpad((nextval(...) % 100)::text, 2, '0')` refused, though it always fits.

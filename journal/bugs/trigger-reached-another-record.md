@@ -42,5 +42,8 @@ A tester of `TriggerReach` got `coalesce(NEW.thread, NEW.id)` past it, and had a
 `links-reshard-refuses-own-record-trigger`). Every outcome of an expression must now be the row's own value. `TriggerReachTest` gained five bodies for these.
 
 Judging every outcome refused a variable that starts as 0 (`links-reshard-refuses-initialised-variable`, by a tester of fixes, a model), and took a `NULL` argument for the placement value.
-A blank beside a real value now counts for nothing, so a trigger that does mean record 0 there is missed. Both lists of `TriggerReachTest` have these cases, and both failed before.
+A blank beside a real value now counts for nothing, so a trigger that did mean record 0 there was missed. Both lists of `TriggerReachTest` have these cases, and both failed before.
 The second was also `links-null-argument-hides-other-record`. That tester found `plan` to accept `id = ANY (ARRAY[own, other])`, `id = (SELECT coalesce(boss, id) ...)` and `id IN (SELECT own) OR id = NEW.other`, which stay open.
+
+A later tester of fixes (a model) lost half the updates of a house account that way, with `CASE WHEN ... THEN 0 ELSE NEW.id END` (`links-reshard-trigger-misses-record-zero`). A blank that a `CASE` or a branch of an `IF`
+chooses now counts as another record. Two more bodies of `TriggerReachTest` failed before that. A variable that starts as 0, and is given the row's value only in a branch, is still missed.

@@ -164,12 +164,13 @@ final class IndexSourceWatch implements AutoCloseable {
         catchUp.documentsSince(mark);
     }
 
-    /** A layout that does not serve is verified on that shard before it can. */
+    /** A later layout than the serving one is verified on that shard before it serves. A rollback to an earlier one has no such gate. */
     private boolean isHarmless(State state) {
         Route serving = index.orders().serving();
         return state.change() == Change.NONE
                 || (state.change() == Change.UNKNOWN
-                        && (serving == null || !serving.authority().equals(layout.id())));
+                        && (serving == null
+                                || serving.authority().value() < layout.id().value()));
     }
 
     private void noteBehind(int shard, State state) {

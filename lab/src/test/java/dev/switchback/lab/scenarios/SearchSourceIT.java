@@ -139,6 +139,26 @@ class SearchSourceIT extends SearchScenario {
         expectTheOldRecordsOfShardZero();
     }
 
+    /** The rebuild leaves the lost record out, so its own catching up mends nothing in the old layout. */
+    @Test
+    void aLayoutThatARollbackBringsBackHasFollowedADiskFromBeforeIt() {
+        records.put(ANN, named("Ann")).expect(201);
+        Runnable putBack = cluster.snapshotDisk("main-1");
+        buildIndex();
+        records.put(CAT, named("Cat")).expect(201);
+        String rebuild = plan().replace("FROM record", "FROM record WHERE name <> 'Cat'");
+        operator.run("start", cluster.file("without-cat.yaml", rebuild), "--wait");
+        run("cutover");
+
+        putBack.run();
+        cluster.restartWhatIsDown();
+        await("the shard serves", () -> records.get(CAT).status() == 404);
+        assertThat(firstNameFound(ANN)).containsExactly("Ann");
+        run("rollback");
+
+        assertThat(firstNameFound(CAT)).isEmpty();
+    }
+
     /** At another address, which the index's own connections must follow. */
     @Test
     void aStandbyThatLagsIsPromoted() {
