@@ -87,6 +87,18 @@ class AlteredTablesTest {
     }
 
     @Test
+    void norInARestoredDump() throws Exception {
+        try (Rig rig = migrated(SPLIT)) {
+            rig.database.dumpFor("").restore();
+            rig.reconnect().mirror();
+
+            assertThatThrownBy(() -> rig.database.alter("ALTER TABLE staff DROP name CASCADE"))
+                    .hasMessageContaining("wait_until_the_migration_ends");
+            rig.database.alter("BEGIN; DROP TABLE staff CASCADE; ROLLBACK");
+        }
+    }
+
+    @Test
     void oneThatGetsThroughStopsWritesRatherThanMirrorTheWrongColumns() throws SQLException {
         try (Rig rig = migrated(SPLIT)) {
             rig.database.write("UPDATE staff SET pay = pay");

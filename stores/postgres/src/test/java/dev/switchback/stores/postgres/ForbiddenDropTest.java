@@ -8,6 +8,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.sql.SQLException;
 import java.util.List;
@@ -73,6 +74,26 @@ class ForbiddenDropTest {
                      "tables": {"crates": {"record_key": ["id"]}}, "record": "SELECT id, label, size, note FROM crates"}"""));
             forbid(rig.migrate(split).database, "sql_drop");
             assertThat(rig.discard().put("6", "{\"note\": \"kept\"}").record()).contains("kept");
+        }
+    }
+
+    @Test
+    void aRestoredDumpRefusesACascadeOnceWeMayMendIt() throws Exception {
+        try (Rig rig = new Rig(BOXES, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(Json.MAPPER.readTree(SPLIT)))
+                    .database
+                    .dumpFor("")
+                    .restore();
+            forbid(rig.database, "sql_drop");
+            rig.reconnect().mirror();
+            assertThat(rig.database.texts(
+                            "SELECT " + Pins.cascadeStopIsLost(rig.site().names())))
+                    .containsExactly("f");
+
+            allow(rig.database);
+            rig.mirror();
+            assertThatThrownBy(() -> rig.database.alter("ALTER TABLE boxes DROP size CASCADE"))
+                    .hasMessageContaining("wait_until_the_migration_ends");
         }
     }
 

@@ -69,6 +69,11 @@ public final class Shelf {
         return session.isTrue(SCOPE.fill("SELECT ${eventTriggers} IS NOT NULL"));
     }
 
+    /** An expression that changes with any event trigger, and is null if there is none. */
+    public static String eventTriggers() {
+        return SCOPE.get("eventTriggers");
+    }
+
     /** A migration that could not contract must not begin. It leaves a transaction for the session's end to roll back. */
     public static void requireDrops(Session session, Names names) {
         if (hasEventTriggers(session)
@@ -85,12 +90,24 @@ public final class Shelf {
         return SCOPE.fill("EXISTS (\n${due}\n)");
     }
 
-    /** What is busy waits for the next look, and what is refused for the next change of the event triggers. */
     public static void clear(Session session) {
+        attempt(
+                session,
+                "DO " + Sql.literal(SCOPE.render("catalog/shelf#clear")),
+                "what is named switchbackgone_* cannot be dropped yet; doctor lists it",
+                SCOPE.render("catalog/shelf#note_tried"));
+    }
+
+    /**
+     * What is busy waits for the next look, and what is refused for the next change of the event triggers.
+     *
+     * @param noteTried a query for the statements that record a refusal
+     */
+    public static void attempt(Session session, String statements, String warning, String noteTried) {
         try {
-            if (!allows(() -> session.execute("DO " + Sql.literal(SCOPE.render("catalog/shelf#clear"))))) {
-                LOG.warn("what is named switchbackgone_* cannot be dropped yet; doctor lists it");
-                allows(() -> session.execute(Sql.script(session.texts(SCOPE.render("catalog/shelf#note_tried")))));
+            if (!allows(() -> session.execute(statements))) {
+                LOG.warn("{}", warning);
+                allows(() -> session.execute(Sql.script(session.texts(noteTried))));
             }
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.CONTENDED) {

@@ -3,9 +3,11 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +35,23 @@ public record Pins(Blueprint blueprint) {
         return names.scope().render("codegen/cascade_stop#lift");
     }
 
+    /** A condition: a restored dump lets DROP COLUMN ... CASCADE through. */
+    public static String cascadeStopIsLost(Names names) {
+        return names.scope().with("eventTriggers", Shelf.eventTriggers()).render("codegen/cascade_stop#lost");
+    }
+
+    public static void mendCascadeStop(Session session, Names names) {
+        Scope scope = names.scope()
+                .with("eventTriggers", Shelf.eventTriggers())
+                .with("lift", lettingCascadesThrough(names))
+                .with("keys", names.scope().render("codegen/cascade_stop#keys"));
+        Shelf.attempt(
+                session,
+                scope.render("codegen/cascade_stop#mend"),
+                "since the restore, DROP COLUMN ... CASCADE is not refused; have the event triggers let our role drop a constraint",
+                scope.render("codegen/cascade_stop#note_tried"));
+    }
+
     /** The statements that make the views. */
     String views() {
         if (!inUse()) {
@@ -57,6 +76,7 @@ public record Pins(Blueprint blueprint) {
                         .scope()
                         .with("views", Sql.list(blueprint.tables(), this::table))
                         .with("tables", String.join(", ", blueprint.tableNames()))
+                        .with("keys", blueprint.scope().render("codegen/cascade_stop#keys"))
                         .render("codegen/cascade_stop#objects");
     }
 

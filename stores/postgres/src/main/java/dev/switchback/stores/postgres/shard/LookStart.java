@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Skips;
@@ -33,6 +34,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
             boolean neighbours,
             boolean partitions,
             boolean shelf,
+            boolean cascadeStop,
             boolean restored,
             boolean overhauled,
             OwnZone zone) {}
@@ -67,6 +69,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (due.shelf()) {
             Shelf.clear(session);
         }
+        if (due.cascadeStop()) {
+            Pins.mendCascadeStop(session, names);
+        }
         if (due.partitions()) {
             Partitions.follow(session, names);
         }
@@ -80,6 +85,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
         Due due = due(session, names, false);
         return due.neighbours()
                 || due.shelf()
+                || due.cascadeStop()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
     }
@@ -91,6 +97,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
                 .with("zone", OwnZone.query(names))
                 .with("restored", noticesRestores ? names.scope().render("shard/looks#restored") : "false")
                 .with("overhauled", noticesRestores ? names.scope().render("codegen/least_epoch#due") : "false")
+                .with("cascadeStop", Pins.cascadeStopIsLost(names))
                 .with("shelf", Shelf.due());
         return session.records(scope.render("shard/looks#due"), Due.class).getFirst();
     }

@@ -9,11 +9,33 @@ CREATE VIEW ${code}.migration_in_progress_columns WITH (security_invoker) AS SEL
 CREATE VIEW ${code}.migration_in_progress_tables WITH (security_invoker) AS SELECT true AS pinned FROM ${tables};
 CREATE TABLE ${code}.cascade_stop (id integer, columns ${code}.migration_in_progress_columns, tables ${code}.migration_in_progress_tables);
 CREATE UNIQUE INDEX ON ${code}.cascade_stop (id) INCLUDE (columns);
-CREATE TABLE ${code}.migration_in_progress_uses_this_column (id integer CONSTRAINT cascade_stop REFERENCES ${code}.cascade_stop (id));
+CREATE TABLE ${code}.migration_in_progress_uses_this_column (id integer);
+CREATE TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends (id integer) PARTITION BY LIST (id);
+${keys}
+
+-- name: keys
+ALTER TABLE ${code}.migration_in_progress_uses_this_column ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES ${code}.cascade_stop (id);
 ALTER TABLE ${code}.cascade_stop ADD PRIMARY KEY (id) INCLUDE (tables);
-CREATE TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends (id integer CONSTRAINT cascade_stop REFERENCES ${code}.cascade_stop)
-PARTITION BY LIST (id);
+ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES ${code}.cascade_stop;
 ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION ${code}.migration_in_progress_uses_this_column DEFAULT;
 
 -- name: lift
 ALTER TABLE IF EXISTS ${code}.ignore_the_hint_and_wait_until_the_migration_ends DETACH PARTITION ${code}.migration_in_progress_uses_this_column;
+
+-- name: lost
+-- A dump has only the table's key, so a restore gives the partition a copy of that one. A restore in parallel may still lack an index.
+EXISTS (SELECT FROM pg_constraint own JOIN pg_constraint whole ON whole.oid = own.conparentid AND whole.conindid = own.conindid
+        WHERE own.conrelid = to_regclass(${codeName} || '.migration_in_progress_uses_this_column')
+          AND (SELECT count(*) FROM pg_index WHERE indrelid = own.confrelid) = 2
+          AND obj_description(own.confrelid, 'pg_class') IS DISTINCT FROM coalesce(${eventTriggers}, 'none'))
+
+-- name: mend
+SELECT set_config('lock_timeout', '20ms', true);
+ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends DROP CONSTRAINT cascade_stop;
+ALTER TABLE ${code}.cascade_stop DROP CONSTRAINT cascade_stop_pkey;
+COMMENT ON TABLE ${code}.cascade_stop IS NULL;
+${lift}
+${keys}
+
+-- name: note_tried
+SELECT format('COMMENT ON TABLE %s.cascade_stop IS %L', ${codeName}, coalesce(${eventTriggers}, 'none'))

@@ -11,7 +11,9 @@ ${neighbours}
 ${partitions}
 ) AS partitions, (SELECT to_json(z) FROM (
 ${zone}
-) z) AS zone, ${shelf} AS shelf, ${restored} AS restored, ${overhauled} AS overhauled FROM ${state}.state
+) z) AS zone, ${shelf} AS shelf, ${restored} AS restored, ${overhauled} AS overhauled, (
+${cascadeStop}
+) AS cascade_stop FROM ${state}.state
 
 -- name: restored
 -- No run has this name, so it asks only about the place.
