@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
@@ -44,6 +45,23 @@ class StrayRecordsTest {
             assertThat(rig.old.texts(BYTES))
                     .contains("1 \\x81", "2 \\x81", "4 \\x81")
                     .isEqualTo(rig.next.getFirst().texts(BYTES));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SQL_ASCII", "WIN1252"})
+    void aPlanNamesAKeyWithSuchBytes(String encoding) throws SQLException {
+        String options = encoded(encoding);
+        String schema = "CREATE TABLE notes (id integer, word text, PRIMARY KEY (id, word));"
+                + "INSERT INTO notes VALUES (1, 'é'), (2, 'caf' || " + FOREIGN + ")";
+        try (MoveRig rig =
+                new MoveRig(List.of(schema), Json.MAPPER.readTree("{\"notes\": [\"id\", \"word\"]}"), null, options)) {
+            rig.next.add(new Database("", options));
+            assertThatThrownBy(rig::start).hasMessageContainingAll("public.notes.word", encoding, "caf\\201");
+
+            rig.old.write("DELETE FROM notes WHERE id = 2");
+            assertThat(rig.start().fill().next.getFirst().texts("SELECT word FROM notes"))
+                    .containsExactly("é");
         }
     }
 

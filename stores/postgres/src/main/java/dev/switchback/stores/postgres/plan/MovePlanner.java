@@ -127,6 +127,10 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Slicing slicing = groundwork.slicing();
         Origin origin = groundwork.origins().getFirst();
         Remarks remarks = groundwork.remarks();
+        inspector.onEveryShard(store, (session, shard) -> {
+            KeyBytes.requireUnicode(session, origin.mapping().root());
+            return shard;
+        });
         List<Origin.Sample> samples = samples(slicing, origin);
         List<Destination.Outcome> outcomes = inspector.onEveryShard(
                 target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
