@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,7 @@ final class IndexWatch implements AutoCloseable {
         Checkpoints.Trust trust = shards.getFirst().trust().orElse(null);
         if (trust == null) {
             // It needs no other shard, so that an upgraded agent's searches wait for none.
-            vouchFor(runs, 0);
+            vouchFor(runs, 0, 0);
         } else if (runs.continues(trust.runs())) {
             behind = null;
             wasTrusted = true;
@@ -177,7 +178,7 @@ final class IndexWatch implements AutoCloseable {
     }
 
     /** False if it must wait for the copy, which it would otherwise do over again with no throttle. */
-    private boolean catchUp(Runs runs, Checkpoints.Trust trust) throws InterruptedException {
+    boolean catchUp(Runs runs, Checkpoints.Trust trust) throws InterruptedException {
         Disk disk = index.store().judge(layout, trust.witness());
         if (disk == Disk.WITNESSED && runs.inherits(trust.runs())) {
             // A promoted replica has all that was confirmed. What else its primary may have shown is still in an
@@ -186,14 +187,19 @@ final class IndexWatch implements AutoCloseable {
             index.drain(layout, IntStream.range(0, shards.size()), DRAIN_PATIENCE);
             return true;
         }
-        if (disk == Disk.OLD) {
-            shards.getFirst().voidVerdict();
-        }
         String why = disk == Disk.OLD ? "has come back with an old or empty disk" : "has restarted";
         if (!why.equals(behind)) {
             LOG.warn("{} {}, and is being caught up", layout.concreteIndex(), why);
         }
         behind = why;
+        if (disk == Disk.WITNESSED) {
+            // Shard 0 may have gone back together with the index, while the others' places have not.
+            long latest = latestWitness(places(), trust);
+            disk = latest == trust.witness() ? disk : index.store().judge(layout, latest);
+        }
+        if (disk == Disk.OLD) {
+            shards.getFirst().voidVerdict();
+        }
         if (disk != Disk.WITNESSED) {
             closeRevived();
         }
@@ -229,22 +235,41 @@ final class IndexWatch implements AutoCloseable {
 
     /** The places are read before the witness is written, and kept only once that is trusted. */
     private void checkpoint(Runs runs, Checkpoints.Trust last) {
-        List<Optional<Checkpoints.Place>> places =
-                shards.stream().map(Checkpoints::place).toList();
-        if (vouchFor(runs, last.witness())) {
+        List<Optional<Checkpoints.Place>> places = places();
+        OptionalLong witness = vouchFor(runs, last.witness(), latestWitness(places, last));
+        if (witness.isPresent()) {
             behind = null;
             for (int shard = 0; shard < shards.size(); shard++) {
-                places.get(shard).ifPresent(shards.get(shard)::keep);
+                Checkpoints keeper = shards.get(shard);
+                places.get(shard).ifPresent(place -> keeper.keep(place, witness.getAsLong()));
             }
             checkpointDueNanos = System.nanoTime() + CHECKPOINT_INTERVAL.toNanos();
         }
     }
 
-    /** The runs are read again, which shows that the witness, and all before it, went to these. */
-    private boolean vouchFor(Runs runs, long lastWitness) {
-        long witness = index.store().witness(layout, door, lastWitness);
+    private List<Optional<Checkpoints.Place>> places() {
+        return shards.stream().map(Checkpoints::place).toList();
+    }
+
+    private static long latestWitness(List<Optional<Checkpoints.Place>> places, Checkpoints.Trust trust) {
+        return places.stream()
+                .flatMap(Optional::stream)
+                .mapToLong(Checkpoints.Place::keptWitness)
+                .reduce(trust.witness(), Math::max);
+    }
+
+    /**
+     * The runs are read again, which shows that the witness, and all before it, went to these.
+     *
+     * @param latest the witness comes above it, so that no disk from before a restore passes for a later one
+     */
+    private OptionalLong vouchFor(Runs runs, long lastWitness, long latest) {
+        // Odd and even witnesses still take turns.
+        long witness = index.store().witness(layout, door, latest + (latest - lastWitness) % 2);
         Runs now = index.store().runs(layout);
-        return now.continues(runs) && shards.getFirst().replaceTrust(lastWitness, new Checkpoints.Trust(witness, now));
+        return now.continues(runs) && shards.getFirst().replaceTrust(lastWitness, new Checkpoints.Trust(witness, now))
+                ? OptionalLong.of(witness)
+                : OptionalLong.empty();
     }
 
     @Override

@@ -15,6 +15,8 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
@@ -154,6 +156,39 @@ public class IndexOutageTest {
         barred.set(List.of());
         switcher.switchSearches();
         assertThat(shut).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 15})
+    void aDiskIsOldIfAnyShardKnowsOfALaterWitness(long keptWitness) throws InterruptedException {
+        long onDisk = 10;
+        CompletableFuture<Void> voided = new CompletableFuture<>();
+        Checkpoints shard = fake(
+                Checkpoints.class,
+                Map.of(
+                        "place", _ -> Optional.of(new Checkpoints.Place(0, 0, keptWitness)),
+                        "voidVerdict", _ -> voided.complete(null),
+                        "writesSuffice", _ -> true,
+                        "versionsAfter", _ -> List.of(),
+                        "copied", _ -> false));
+        SearchStore store = fake(
+                SearchStore.class,
+                Map.of(
+                        "judge",
+                                values -> (long) values[1] > onDisk ? SearchStore.Disk.OLD : SearchStore.Disk.WITNESSED,
+                        "closeRevived", _ -> true,
+                        "doors", _ -> fake(Doors.class, Map.of())));
+        IndexLayout layout = SearchesTest.layout("new", NEW.id().value());
+        Index index = index(fake(Feed.class, Map.of("checkpoints", _ -> shard)), store, layout);
+
+        try (IndexWatch watch = new IndexWatch(index, layout)) {
+            boolean latestWritesSuffice = watch.catchUp(
+                    new SearchStore.Runs(Map.of(0, Set.of("later")), Map.of(0, "later")),
+                    new Checkpoints.Trust(
+                            onDisk, new SearchStore.Runs(Map.of(0, Set.of("first")), Map.of(0, "first"))));
+
+            assertThat(voided.isDone()).isEqualTo(keptWitness > onDisk).isNotEqualTo(latestWritesSuffice);
+        }
     }
 
     /** Those of a new agent, whose layouts stand so in one round after another. A call that repeats the last is left out. */

@@ -20,8 +20,9 @@ public interface Checkpoints {
      *
      * @param horizon the index had taken every write of the transactions before this one
      * @param unposted rises with each document that is sent past the outbox, as the copy and a repair do
+     * @param keptWitness the latest that the shard has been told of, or 0
      */
-    record Place(long horizon, long unposted) {}
+    record Place(long horizon, long unposted, long keptWitness) {}
 
     /** On shard 0. Absent before the first checkpoint, and once the layout is detached. */
     Optional<Trust> trust();
@@ -32,8 +33,8 @@ public interface Checkpoints {
     /** Absent if the layout is not attached here. */
     Optional<Place> place();
 
-    /** For a place that was read before a trusted witness was written. */
-    void keep(Place place);
+    /** For a place that was read before this trusted witness was written. */
+    void keep(Place place, long witness);
 
     /** The one of the layout's {@link Doors} that documents are read for. Absent if the layout is not attached here. */
     Optional<Long> door();

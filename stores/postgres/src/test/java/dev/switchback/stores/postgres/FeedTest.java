@@ -19,8 +19,11 @@ import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.postgres.index.FeedInstaller;
+import dev.switchback.stores.postgres.index.PostgresFeed;
+import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Connection;
@@ -240,6 +243,20 @@ class FeedTest {
     }
 
     @Test
+    void aLaterShardKeepsTheLatestWitnessWithItsPlace() {
+        attach(1);
+        checkpoints().keep(checkpoints().place().orElseThrow(), 9);
+        assertThat(checkpoints().trust()).isEmpty();
+
+        Site first = rig.site();
+        Site second = new Site(first.server(), first.names(), first.slicing(), 1);
+        Checkpoints later = new PostgresFeed(second, new Pulse(first.server()), Indexed.NAME).checkpoints(LAYOUT);
+        later.keep(later.place().orElseThrow(), 7);
+        later.keep(later.place().orElseThrow(), 4);
+        assertThat(later.place().orElseThrow().keptWitness()).isEqualTo(7);
+    }
+
+    @Test
     void aVerdictNeedsEveryRangeAndKeepsOnlyItsOwnDifferences() {
         attach(1);
         feed.divide(LAYOUT);
@@ -329,13 +346,13 @@ class FeedTest {
 
         try (Connection writer = rig.database.connectApplication()) {
             Database.execute(writer, "BEGIN; DELETE FROM orders WHERE id = 4");
-            checkpoints().keep(checkpoints().place().orElseThrow());
+            checkpoints().keep(checkpoints().place().orElseThrow(), 0);
             Database.execute(writer, "COMMIT");
         }
         assertThat(writtenSincePlace()).containsExactly("4", "5");
 
         rig.database.write("UPDATE orders SET note = 'waiting' WHERE id = 2");
-        checkpoints().keep(checkpoints().place().orElseThrow());
+        checkpoints().keep(checkpoints().place().orElseThrow(), 0);
         assertThat(writtenSincePlace()).containsExactly("2", "4", "5");
         assertThat(checkpoints().versionsAfter(List.of("5"), true)).isEmpty();
     }
@@ -344,7 +361,7 @@ class FeedTest {
     void theLatestWritesDoNotMakeUpForACopyOrARepairThatNoCheckpointHasFollowed() {
         attach(1);
         feed.divide(LAYOUT);
-        checkpoints().keep(checkpoints().place().orElseThrow());
+        checkpoints().keep(checkpoints().place().orElseThrow(), 0);
         pass(Ranges.Pass.COPY);
         assertThat(checkpoints().writesSuffice())
                 .as("while verification is to come")
@@ -352,7 +369,7 @@ class FeedTest {
         verify(1);
         assertThat(checkpoints().writesSuffice()).isFalse();
 
-        checkpoints().keep(checkpoints().place().orElseThrow());
+        checkpoints().keep(checkpoints().place().orElseThrow(), 0);
         assertThat(checkpoints().writesSuffice()).isTrue();
         checkpoints().noteRepair();
         assertThat(checkpoints().writesSuffice()).isFalse();
@@ -556,7 +573,7 @@ class FeedTest {
         assertTimeoutPreemptively(Duration.ofMinutes(3), () -> {
             do {
                 Thread.sleep(10);
-                checkpoints().keep(checkpoints().place().orElseThrow());
+                checkpoints().keep(checkpoints().place().orElseThrow(), 0);
             } while (!passed.getAsBoolean());
         });
     }

@@ -39,7 +39,7 @@ class FeedWatchTest {
                             rig.patch("1", "{\"note\": \"routed\"}");
                             rig.database.write("DELETE FROM orders WHERE id = 2");
                             feed.clear(LAYOUT, feed.take(LAYOUT, 10));
-                            checkpoints.keep(checkpoints.place().orElseThrow());
+                            checkpoints.keep(checkpoints.place().orElseThrow(), 0);
                         }))
                         .isFalse();
 

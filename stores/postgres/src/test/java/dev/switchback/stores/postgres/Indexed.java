@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** Feeds an index from a rig's shard. */
 final class Indexed {
     static final LayoutId LAYOUT = new LayoutId(1);
-    private static final String NAME = "notes";
+    static final String NAME = "notes";
 
     private Indexed() {}
 

@@ -53,8 +53,9 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     }
 
     @Override
-    public void keep(Place place) {
-        update("keep", place.horizon(), place.unposted(), layout.value());
+    public void keep(Place place, long witness) {
+        // On shard 0 the witness changes only together with its runs.
+        update("keep", place.horizon(), place.unposted(), site.index() == 0 ? 0 : witness, layout.value());
     }
 
     @Override

@@ -11,7 +11,7 @@ IF NOT FOUND THEN
 END IF;
 
 ALTER TABLE ${feed}.layouts
-  -- On shard 0: the last checkpoint's witness, and the runs of the index's shards that have lost nothing.
+  -- On shard 0: the last checkpoint's witness, and the runs of the index's shards that have lost nothing. On others: the kept place's witness.
   ADD witness bigint NOT NULL DEFAULT 0, ADD runs text,
   -- On shard 0: the last round during or after which the index was found on an old disk.
   ADD lost_round bigint NOT NULL DEFAULT 0,
@@ -55,13 +55,14 @@ UPDATE ${feed}.layouts SET witness = ?, runs = ? WHERE layout = ? AND witness = 
 
 -- name: place
 -- A write of a transaction that has ended is either in the outbox or in the index.
-SELECT oldest::text::bigint - greatest(0, (SELECT max(age(o.xmin)) FROM ${feed}.outbox o WHERE o.layout = c.layout) - age(oldest::xid)) AS horizon, unposted
+SELECT oldest::text::bigint - greatest(0, (SELECT max(age(o.xmin)) FROM ${feed}.outbox o WHERE o.layout = c.layout) - age(oldest::xid)) AS horizon, unposted,
+       (SELECT witness FROM ${feed}.layouts l WHERE l.layout = c.layout) AS kept_witness
 FROM ${feed}.checkpoints c, pg_snapshot_xmin(pg_current_snapshot()) oldest WHERE layout = ?
 
 -- name: keep
 -- A late call must not take a horizon back, since tombstones before it may have gone, or bring one from before a restore of this server.
-UPDATE ${feed}.layouts l SET kept_horizon = p.horizon, kept_unposted = p.unposted
-FROM (SELECT ?::bigint AS horizon, ?::bigint AS unposted) p, ${feed}.checkpoints c
+UPDATE ${feed}.layouts l SET kept_horizon = p.horizon, kept_unposted = p.unposted, witness = greatest(l.witness, p.witness)
+FROM (SELECT ?::bigint AS horizon, ?::bigint AS unposted, ?::bigint AS witness) p, ${feed}.checkpoints c
 WHERE l.layout = ? AND c.layout = l.layout AND (c.horizon IS NULL OR l.kept_horizon <= p.horizon)
   AND p.horizon <= pg_snapshot_xmax(pg_current_snapshot())::text::bigint
 RETURNING 1
