@@ -131,10 +131,15 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
 
     private boolean handOver(IndexLayout leaving, Function<List<Held>, Optional<Held>> choice) {
         List<Held> layouts = layouts();
-        Optional<Held> successor = choice.apply(layouts.stream()
-                .filter(other -> !other.name().equals(leaving.concreteIndex()))
-                .toList());
+        long id = leaving.id().value();
+        Optional<Held> successor =
+                choice.apply(layouts.stream().filter(other -> other.id() != id).toList());
         ArrayNode actions = Reply.JSON.createArrayNode();
+        // A snapshot that is restored under another name comes with the layout's aliases, ours included.
+        find(layouts, leaving)
+                .ifPresent(original -> layouts.stream()
+                        .filter(other -> other.id() == id && !other.equals(original))
+                        .forEach(copy -> move(actions, copy, original, false)));
         successor.ifPresent(to -> find(layouts, leaving).ifPresent(from -> move(actions, from, to, true)));
         indexes.applyDespiteBlocks(actions, layouts);
         return successor.isPresent();

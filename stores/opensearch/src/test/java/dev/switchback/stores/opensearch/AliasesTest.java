@@ -127,6 +127,18 @@ class AliasesTest extends OnAServer {
     }
 
     @Test
+    void aCopyOfTheIndexDoesNotSucceedItAtARelease() {
+        IndexLayout layout = filled(layout("twin", 1));
+        pointAlias(store, layout);
+        behind.call("PUT", "/twin_restored", "{'aliases':{'twin':{},'switchback-twin-1':{}}}");
+
+        store.leave(layout);
+
+        assertThat(behind.indexes("twin")).containsExactly("twin-1");
+        assertThat(behind.visible("twin")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
     void aStableAliasThatWasLostWithItsIndexComesBackWithItsFilter() {
         IndexLayout old = filled(layout("veiled", 1));
         IndexLayout rebuilt = filled(layout("veiled", 2));
