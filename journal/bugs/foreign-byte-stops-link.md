@@ -1,5 +1,5 @@
 # One byte that is not UTF-8 stopped a whole link
-Status: fixed but for keys. Row: H6. Checks: `user-move-foreign-byte` `links-foreign-byte-in-key`
+Status: partly fixed. Row: H6. Checks: `user-move-foreign-byte` `links-foreign-byte-in-key`
 
 ## Who found it
 An independent tester (a model), acting as a user with an old `SQL_ASCII` database.
@@ -15,14 +15,19 @@ Both stores have the same encoding. Where that is not UTF8, a parcel's keys, rec
 The value moves as it is, in both directions. For an index, such a document is a misfit of its own.
 
 A routed read of that record still fails, since JSON cannot hold it. 
-Still open: such a byte in a text *key* stops the copy, with `invalid byte sequence` and `rollback --all` as the way on. `plan` may fail with those words first (`links-foreign-byte-in-key`). A key's slice is the hash of its UTF-8, and
-the bounds of ranges travel as text. Escaping such keys where they become text was dropped on paper: a list's pages are merged by those same texts, so an error would become a wrong order.
+
+Such a byte in a text *key* stopped the copy, or failed `plan` with `invalid byte sequence`. A key's slice is the hash of its UTF-8, and the bounds of ranges travel as text.
+`plan` now reads the keys, where the encoding has such bytes, and refuses with `key_not_unicode`, the column and one such key.
+
+Still open: on an adopted table, plain SQL fails on a record with such a byte in its placement column, since the hash is taken in the trigger. One that is written to another key column
+during a move is not refused, and by reading stops it. `rollback --all` is the way on.
 
 ## Test
-`StrayRecordsTest.bytesThatAreNoUnicodeMoveAsTheyAre`, for `SQL_ASCII` and `WIN1252`, and `aDocumentWithSuchBytesIsAMisfit`.
+`StrayRecordsTest.bytesThatAreNoUnicodeMoveAsTheyAre`, for `SQL_ASCII` and `WIN1252`, `aDocumentWithSuchBytesIsAMisfit` and `aPlanNamesAKeyWithSuchBytes`.
 
 ## Cost
-Parcels are a third larger in databases that are not UTF8. Not measured.
+Parcels are a third larger in databases that are not UTF8. A new refusal, for which `plan` scans the root table in an encoding such as `SQL_ASCII`. Not measured.
 
 ## What failed on the way
 Making the record a misfit with no copy was dropped on paper: a restored old store would have been sent that as a delete.
+Escaping such keys where they become text was dropped on paper too: a list's pages are merged by those same texts, so an error would become a wrong order.

@@ -10,6 +10,7 @@ Only the first was reproduced: a move's new store behind PgBouncer, with a `stat
 The others are an event trigger that forbids `CREATE` and `ALTER`, and a shard that is restored during contract to before the migration.
 
 With an event trigger in both stores of a move that refuses every DDL statement, `rollback` and then a detach both ended, and writes went on. Only the removal of our objects needs DDL.
+In a split that has been cut over, such a trigger halts `rollback --all` with `step_failed`, and routed and plain writes go on.
 
 ## Cause
 `CREATE INDEX CONCURRENTLY` cannot run in a transaction, and a pooler lends a session only for one. So the agent cannot lift the role's limit.
