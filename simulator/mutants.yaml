@@ -339,7 +339,7 @@
 - name: search-posted-more
   rule: A write's own documents suffice only if it posted nothing else
   file: postgres/shard/HandedDocuments.java
-  text: 'array == null || hasPostedMore(row)'
+  text: 'array == null || FurtherRecords.wereWritten(row)'
   replacement: 'array == null'
   test: stores/postgres HandedDocumentsTest#aWriteWhoseTriggerWritesAnotherRecordHandsOverNothing
 - name: search-handed-only

@@ -65,14 +65,16 @@ final class LinkConfirmer implements Confirmer {
         Answers.Mirrored mirrored = answers.mirrored();
         Supplier<DataReply> stale = once(this::stale);
         Supplier<List<Epoch>> vouched = once(this::vouchedEpochs);
-        Supplier<CompletableFuture<Outbox.Taken>> round = once(() -> end.courier()
-                .settle(
-                        group.stream()
-                                .flatMap(pending -> pending.operations().stream())
-                                .map(Operation::key)
-                                .toList(),
-                        mirrored == null ? null : mirrored.own(),
-                        Pending.PATIENCE));
+        Supplier<CompletableFuture<Outbox.Taken>> round = once(() -> mirrored != null && mirrored.wroteMore()
+                ? end.courier().settle(Pending.PATIENCE)
+                : end.courier()
+                        .settle(
+                                group.stream()
+                                        .flatMap(pending -> pending.operations().stream())
+                                        .map(Operation::key)
+                                        .toList(),
+                                mirrored == null ? null : mirrored.own(),
+                                Pending.PATIENCE));
         List<CompletableFuture<DataReply>> replies = new ArrayList<>();
         for (int i = 0; i < group.size(); i++) {
             Pending pending = group.get(i);

@@ -61,7 +61,8 @@ record MemoryAuthority(MemoryServer server) implements Authority {
                         ? new Answers.Mirrored(
                                 mirrored.mark(),
                                 Set.of(),
-                                ownParcel(writes.getFirst().key()))
+                                ownParcel(writes.getFirst().key()),
+                                false)
                         : mirrored);
     }
 

@@ -25,11 +25,12 @@ public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<
      * @param mark how many writes had been undone before the call
      * @param unsettled for a read, the positions of the replies whose versions the mirror may not have yet
      * @param own for a lone write, its parcel, if it could pack one
+     * @param wroteMore a trigger or a key's action has written records too, which no request names
      */
     public record Mirrored(
-            long mark, Set<Integer> unsettled, @Nullable OwnParcel own) {
+            long mark, Set<Integer> unsettled, @Nullable OwnParcel own, boolean wroteMore) {
         public Mirrored(long mark, Set<Integer> unsettled) {
-            this(mark, unsettled, null);
+            this(mark, unsettled, null, false);
         }
     }
 }

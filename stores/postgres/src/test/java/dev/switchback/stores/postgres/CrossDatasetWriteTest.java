@@ -7,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -41,6 +42,27 @@ class CrossDatasetWriteTest {
                         .isInstanceOfSatisfying(
                                 StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.LOST));
             }
+        }
+    }
+
+    @Test
+    void soIsOneThatReachesAnotherLinkOfItsOwn() throws SQLException {
+        try (MoveRig move = new MoveRig("""
+                CREATE TABLE people (id integer PRIMARY KEY, boss integer REFERENCES people ON DELETE SET NULL);
+                INSERT INTO people VALUES (2, NULL), (3, 2), (4, NULL), (5, 4), (6, NULL)""", Json.MAPPER.readTree("{\"people\": [\"id\"]}"))) {
+            move.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
+                    .fill();
+            Database odd = move.next.get(1);
+            odd.alter("BEGIN; LOCK people IN SHARE MODE");
+
+            assertThat(move.send(Kind.DELETE, "2", null).toString()).contains("504");
+            assertThat(move.batch(List.of(
+                                    move.operation(Kind.DELETE, List.of("4"), null),
+                                    move.operation(Kind.DELETE, List.of("6"), null)))
+                            .toString())
+                    .contains("504");
+
+            odd.alter("COMMIT");
         }
     }
 

@@ -274,6 +274,30 @@ class MoveTest {
     }
 
     @Test
+    void butOneWhoseTriggerWritesAnotherRecordWaitsForAllOfIt() throws Exception {
+        adopt("""
+                INSERT INTO boxes SELECT generate_series(6, 20000);
+                CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE boxes SET note = NEW.note WHERE id = 19998; RETURN NULL; END';
+                CREATE TRIGGER copy AFTER UPDATE ON boxes FOR EACH ROW WHEN (NEW.id = 19999) EXECUTE FUNCTION copy()""").start().fill();
+        for (List<String> keys : List.of(List.of("19999"), List.of("19999", "20000"))) {
+            rig.old.write("UPDATE boxes SET note = concat(note, '.') WHERE id < 19000");
+            String note = "of " + keys.size();
+
+            DataReply reply = rig.batch(keys.stream()
+                    .map(key -> rig.operation(Kind.PATCH, List.of(key), "{\"note\": \"" + note + "\"}"))
+                    .toList());
+
+            if (reply instanceof DataReply.Served) {
+                assertThat(rig.next.getFirst().texts("SELECT note FROM boxes WHERE id = 19998"))
+                        .containsExactly(note);
+            } else {
+                assertThat(reply.toString()).contains("504");
+            }
+            rig.awaitEntries(0);
+        }
+    }
+
+    @Test
     void largeValuesTravelInSmallParcels() throws SQLException {
         adopt(
                         "ALTER TABLE boxes ALTER note SET STORAGE EXTERNAL; INSERT INTO boxes SELECT i, i, repeat(md5(i::text), 10000) FROM generate_series(6, 45) i")

@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.LatePosts;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
@@ -65,7 +66,7 @@ public final class FeedFormat {
         return LatePosts.added(scope, feed, feed, "NEW")
                 .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                 .with("waiting", scope.render("index/feed_writes#waiting"))
-                .with("postedMore", HandedDocuments.POSTED_MORE)
+                .with("postedMore", FurtherRecords.CODE)
                 .with("queryOfP", scope.render("codegen/reach#query_of_p"))
                 .with(
                         "document",

@@ -3,10 +3,10 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +14,6 @@ import java.util.Map;
 
 /** Reads what hand_over, of feed_writes.sql, adds to a lone write's answer. */
 final class HandedDocuments {
-    /** Of the notice that the write's transaction has posted more than that. */
-    static final String POSTED_MORE = "01SB1";
-
     private static final int PARTS_OF_A_LAYOUT = 3;
 
     private HandedDocuments() {}
@@ -24,7 +21,7 @@ final class HandedDocuments {
     /** For a write that has committed at this version. */
     static Map<LayoutId, Feed.Entry> read(ResultSet row, int keyWidth, Version version) throws SQLException {
         Array array = row.getArray("documents");
-        if (array == null || hasPostedMore(row)) {
+        if (array == null || FurtherRecords.wereWritten(row)) {
             return Map.of();
         }
         String[] parts = (String[]) array.getArray();
@@ -36,14 +33,5 @@ final class HandedDocuments {
                     new Feed.Entry(key, version, parts[i + 2], null, Long.parseLong(parts[i + 1])));
         }
         return documents;
-    }
-
-    private static boolean hasPostedMore(ResultSet row) throws SQLException {
-        for (SQLWarning notice = row.getStatement().getWarnings(); notice != null; notice = notice.getNextWarning()) {
-            if (POSTED_MORE.equals(notice.getSQLState())) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Array;
@@ -54,7 +55,10 @@ final class LoneCalls {
                     row.getString(4),
                     isMirrored
                             ? new Answers.Mirrored(
-                                    mark, row.getBoolean(6) ? Set.of(0) : Set.of(), own(row, key, version))
+                                    mark,
+                                    row.getBoolean(6) ? Set.of(0) : Set.of(),
+                                    own(row, key, version),
+                                    FurtherRecords.wereWritten(row))
                             : null,
                     HandedDocuments.read(row, key.size(), version));
         }

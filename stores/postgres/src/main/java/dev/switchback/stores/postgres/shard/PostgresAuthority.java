@@ -11,6 +11,7 @@ import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -68,21 +69,22 @@ final class PostgresAuthority implements Authority {
                 scope.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
     }
 
-    /** {@code number} counts the operations from 1. */
+    /** {@code number} counts the operations from 1. Only the row that says that the records are mirrored has {@code wroteMore}. */
     private record Row(
             int number,
             String outcome,
             Version version,
             @Nullable String record,
-            @Nullable List<String> key) {
+            @Nullable List<String> key,
+            boolean wroteMore) {
         static Row read(ResultSet row) throws SQLException {
-
             return new Row(
                     row.getInt(1),
                     row.getString(2),
                     new Version(new Epoch(row.getLong(3)), row.getLong(4)),
                     row.getString(5),
-                    Parcels.texts(row, 6));
+                    Parcels.texts(row, 6),
+                    MIRRORED.equals(row.getString(2)) && FurtherRecords.wereWritten(row));
         }
 
         boolean isResult() {
@@ -332,7 +334,9 @@ final class PostgresAuthority implements Authority {
                         rows.stream()
                                 .filter(row -> row.outcome().equals(UNSETTLED))
                                 .map(row -> row.number() - 1)
-                                .collect(Collectors.toSet()));
+                                .collect(Collectors.toSet()),
+                        null,
+                        rows.getFirst().wroteMore());
     }
 
     private static DataReply refusal(String outcome, String which) {

@@ -44,9 +44,18 @@ BEGIN
     IF _together AND _keys <> '{}' THEN
       PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k)), ${code}.note_step(_keys, false, true, NULL);
     END IF;
+  ELSIF ${isOld} AND _keys <> '{}' THEN
+    PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k));
   END IF;
   INSERT INTO ${move}.outbox
 ${entries};
+END $switchback$;
+
+-- Has the agent call that schema's await_carried after the commit.
+CREATE FUNCTION ${code}.warn_of_reach(_schema text, _xid xid8) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${hearWarnings};
+  RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $switchback$;
 
 -- What our triggers do about a write by SQL.
@@ -75,9 +84,7 @@ BEGIN
       PERFORM set_config(${told}, 'on', true),
               set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
       IF current_setting('application_name') = 'switchback' THEN
-        PERFORM ${hearWarnings};
-        RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written',
-          SCHEMA = (parse_ident(${codeName}))[1], DETAIL = pg_current_xact_id();
+        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
       END IF;
     END IF;
     -- Its row in the list of writers shows only once it has committed.
@@ -90,6 +97,12 @@ BEGIN
     END IF;
   ELSIF _wrapped <> 'all' AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
+  ELSIF ${isOld} AND current_setting('application_name') = 'switchback' THEN
+    -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
+    IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+      RAISE INFO SQLSTATE '${wroteMore}' USING MESSAGE = 'switchback: the transaction has written a further record';
+    END IF;
+    PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
   IF NOT ${isOld} THEN

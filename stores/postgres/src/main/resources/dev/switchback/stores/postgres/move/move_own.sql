@@ -159,6 +159,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
       ELSE
         IF NOT ${isOld} THEN
           _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable(), CASE WHEN _stored IS NOT TRUE THEN ${code}.require_reads_settled(k) END);
+        ELSIF current_setting('switchback.captured', true) = 'on' THEN
+          _ignored := ${code}.keep_to_link(_link);
         END IF;
         INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
         RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0)

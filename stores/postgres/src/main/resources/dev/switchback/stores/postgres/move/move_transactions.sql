@@ -9,10 +9,14 @@ BEGIN
           set_config(${markBefore}, ${code}.undone_mark()::text, true);
 END $switchback$;
 
--- Each link is judged by an old shard of its own.
+-- Each link is judged by an old shard of its own. In the old store a routed write may reach another, and then waits for that one too.
 CREATE FUNCTION ${code}.keep_to_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF current_setting(${writtenLink}, true) NOT IN ('', _link::text) THEN
+    IF ${isOld} THEN
+      PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
+      RETURN;
+    END IF;
     RAISE feature_not_supported USING MESSAGE = 'switchback: until contract, one transaction may not write records of two of the old store''s shards',
       HINT = 'Use a transaction for each.';
   END IF;
