@@ -12,14 +12,15 @@ Our begin statement is a query, and PostgreSQL refuses `DEFERRABLE` after one, e
 
 ## Fix
 A lone `SET TRANSACTION` with that word runs in a transaction that is rolled back, and its modes are sent again before the next begin statement.
+A transaction that has run only a lone `SET TRANSACTION` is rolled back at the next one, and begins anew with the modes of both.
 For a lone statement on a read-only connection the wrapper sends `BEGIN` itself, so the session's default decides, as it does for the driver.
 
 ## Test
-`LikeTheDriverTest.aTransactionCanBeDeferrable` and `readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo`, which failed without the fix.
+`LikeTheDriverTest.aTransactionCanBeDeferrable`, `aTransactionsModesMayComeOneByOne` and `readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo`, which failed without the fix.
 `FollowingTest` showed by such a refusal that read-only follows a handoff. It now does so with auto-commit off.
 
 ## Cost
-One more round trip for a lone statement on a read-only connection, and three for `DEFERRABLE`.
+One more round trip for a lone statement on a read-only connection, and three for `DEFERRABLE` or a second `SET TRANSACTION`.
 
 ## What failed on the way
-Left: `DEFERRABLE` is still refused after another `SET TRANSACTION` has begun the transaction, beside other SQL in one text, and once the driver has been unwrapped.
+Left: `DEFERRABLE` is still refused after any other statement, such as `SET LOCAL`, beside other SQL in one text, and once the driver has been unwrapped.

@@ -34,6 +34,9 @@ final class LogicalConnection extends Facade {
     /** What the application has asked of its next transaction, and PostgreSQL takes only before our begin statement. */
     private final List<String> firstModes = new ArrayList<>();
 
+    /** The open transaction's modes, for as long as it has done nothing but set them. */
+    private List<String> onlyModes = List.of();
+
     /** Null until the application sets it, and till then the pools decide. */
     private @Nullable Boolean autoCommit;
 
@@ -154,6 +157,7 @@ final class LogicalConnection extends Facade {
     @Nullable
     Object execute(@Nullable String isolation, Effects effects, Execution execution) throws SQLException {
         requireOpen();
+        onlyModes = List.of();
         joinDriver();
         if (transaction == null) {
             List<String> modes = Stream.concat(firstModes.stream(), Stream.ofNullable(isolation))
@@ -201,9 +205,30 @@ final class LogicalConnection extends Facade {
         }
     }
 
-    /** For a SET TRANSACTION that would fail after the begin statement. It runs in a transaction of its own, and is sent again before the next. */
+    /** For a lone SET TRANSACTION. A second one may fail after the begin statement, so the transaction then begins anew. */
     @Nullable
-    Object executeAhead(String modes, Effects effects, Execution execution) throws SQLException {
+    Object setModes(String modes, @Nullable String isolation, Effects effects, Execution execution)
+            throws SQLException {
+        boolean beginsAnew = transaction != null && !onlyModes.isEmpty();
+        if (beginsAnew) {
+            List<String> earlier = onlyModes;
+            rollBack();
+            firstModes.addAll(earlier);
+        }
+        if (beginsAnew || modes.contains("deferrable")) {
+            return executeAhead(modes, effects, execution);
+        }
+        boolean isFirst = transaction == null && firstSchema == null;
+        List<String> all = Stream.concat(firstModes.stream(), Stream.of(modes)).toList();
+        Object result = execute(isolation, effects, execution);
+        if (isFirst && transaction != null && !Objects.requireNonNull(session).isExposed()) {
+            onlyModes = all;
+        }
+        return result;
+    }
+
+    /** For a SET TRANSACTION that would fail after the begin statement. It runs in a transaction of its own, and is sent again before the next. */
+    private @Nullable Object executeAhead(String modes, Effects effects, Execution execution) throws SQLException {
         Session current = configuredSession();
         // The application might begin the next transaction through the driver.
         if (transaction != null || current.isExposed()) {
@@ -392,6 +417,7 @@ final class LogicalConnection extends Facade {
         Transaction ending = transaction;
         transaction = null;
         firstModes.clear();
+        onlyModes = List.of();
         if (firstSchema != null) {
             settings.note(firstSchema);
             firstSchema = null;
@@ -409,6 +435,7 @@ final class LogicalConnection extends Facade {
         Session current = session;
         firstSchema = null;
         firstModes.clear();
+        onlyModes = List.of();
         if (transaction != null) {
             transaction.rollBack();
             transaction = null;

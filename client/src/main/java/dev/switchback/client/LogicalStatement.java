@@ -137,11 +137,12 @@ final class LogicalStatement extends Facade {
         boolean succeeded = false;
         try {
             String sql = sqlOf(call);
-            String deferral = SqlText.deferralSetBy(sql);
+            String modes = SqlText.modesSetBy(sql);
+            String isolation = SqlText.isolationSetBy(sql);
             LogicalConnection.Execution execution = running -> run(call, on(running));
-            Object result = deferral == null
-                    ? connection.execute(SqlText.isolationSetBy(sql), effects, execution)
-                    : connection.executeAhead(deferral, effects, execution);
+            Object result = modes == null
+                    ? connection.execute(isolation, effects, execution)
+                    : connection.setModes(modes, isolation, effects, execution);
             succeeded = true;
             return result;
         } finally {

@@ -161,11 +161,22 @@ final class Settings {
     }
 
     private void readVariables(Connection connection) throws SQLException {
-        Map<String, @Nullable String> values = SessionState.valuesOf(variables, connection);
+        Map<String, @Nullable String> values = SessionState.valuesOf(variablesInReplayOrder(), connection);
         routines.noteSettingsRead();
         // A pool resets only what it has seen set, so the calls are kept too. The values then override them.
         undoable.forEach(this::note);
         values.forEach((name, value) -> put(name, on -> SessionState.write(on, name, value)));
+    }
+
+    /** A change of the session's user resets its role. The others keep their places, since they may take the rights of either. */
+    private List<String> variablesInReplayOrder() {
+        List<String> ordered = new ArrayList<>(variables);
+        int role = ordered.indexOf("role");
+        int user = ordered.indexOf("session_authorization");
+        if (role >= 0 && role < user) {
+            ordered.add(user, ordered.remove(role));
+        }
+        return ordered;
     }
 
     private void put(String name, Setting setting) {

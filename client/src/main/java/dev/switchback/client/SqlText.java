@@ -25,7 +25,10 @@ final class SqlText {
     private static final Pattern SET_ISOLATION =
             Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
-    private static final Pattern SET_MODES = Pattern.compile("set (?:local )?transaction ([a-z, ]++);?");
+    private static final String MODE =
+            "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)|read (?:only|write)|(?:not )?deferrable)";
+    private static final Pattern SET_MODES =
+            Pattern.compile("set (?:local )?transaction (" + MODE + "(?: (?:, )?" + MODE + ")*+)(?: ;)?");
     private static final Pattern MAKES_A_ROUTINE = Pattern.compile("create (?:or replace )?(?:function|procedure) ");
     private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\"?+\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
@@ -100,10 +103,10 @@ final class SqlText {
         return set.lookingAt() ? set.group(1) : null;
     }
 
-    /** All the modes of a lone {@code SET TRANSACTION} that says whether it is {@code DEFERRABLE}. */
-    static @Nullable String deferralSetBy(String sql) {
+    /** All the modes of a lone {@code SET TRANSACTION}. */
+    static @Nullable String modesSetBy(String sql) {
         Matcher set = SET_MODES.matcher(leadingSet(sql));
-        return set.matches() && set.group(1).contains("deferrable") ? set.group(1) : null;
+        return set.matches() ? set.group(1) : null;
     }
 
     private static String leadingSet(String sql) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The same calls are made on the plain driver and on the wrapper, and must have the same results. */
@@ -106,6 +107,41 @@ class LikeTheDriverTest extends SqlFixture {
                         modes))
                 .contains("[serializable|on|on]", "25001")
                 .endsWith("[repeatable read|off|on]");
+    }
+
+    @Test
+    void aTransactionsModesMayComeOneByOne() throws SQLException {
+        Step modes = query("SELECT concat_ws('|', current_setting('transaction_isolation'), current_schema,"
+                + " current_setting('transaction_read_only'), current_setting('transaction_deferrable'))");
+        Step serializable = execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+        Step readOnly = execute("SET TRANSACTION READ ONLY");
+        Step deferrable = execute("SET TRANSACTION DEFERRABLE");
+        Step commit = doing(Connection::commit);
+        Step manual = doing(connection -> connection.setAutoCommit(false));
+
+        assertThat(alike(manual, serializable, readOnly, deferrable, modes, commit, modes))
+                .endsWith("[serializable|public|on|on]", "done", "[read committed|public|off|off]");
+        alike(manual, deferrable, readOnly, serializable, modes);
+        alike(manual, serializable, commit, deferrable, modes);
+        alike(manual, serializable, doing(Connection::rollback), deferrable, modes);
+        alike(serializable, readOnly, manual, deferrable, modes);
+        alike(manual, doing(connection -> connection.setSchema("b")), serializable, readOnly, modes);
+        alike(manual, serializable, execute("SET TRANSACTION NONSENSE"), deferrable, modes);
+        alike(manual, serializable, execute("INSERT INTO notes VALUES (1)"), readOnly, commit);
+        assertThat(main.ids()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRoleOutlastsTheReplayOfTheSessionsUser(boolean sessionIsLost) throws SQLException {
+        Runnable leaveSession = sessionIsLost ? main::endSessions : this::handOver;
+        assertThat(alike(
+                        execute("RESET ROLE"),
+                        execute("SET SESSION AUTHORIZATION pg_monitor"),
+                        execute("SET ROLE pg_read_all_stats"),
+                        doing(connection -> leaveSession.run()),
+                        query("SELECT session_user || '|' || current_user")))
+                .endsWith("[pg_monitor|pg_read_all_stats]");
     }
 
     @ParameterizedTest
