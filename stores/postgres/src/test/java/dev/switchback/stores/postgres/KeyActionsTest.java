@@ -7,6 +7,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** From cutover until contract, triggers stand in for the keys between records. They must do what those keys would. */
 class KeyActionsTest {
@@ -28,6 +30,28 @@ class KeyActionsTest {
 
             assertThat(rig.next.getFirst().texts("SELECT id FROM people")).containsExactly("1");
             assertThat(rig.old.texts("SELECT id FROM people")).containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CASCADE, id, ANN", "SET NULL, id, none", "CASCADE, mail, ANN"})
+    void anotherSpellingOfTheSameValueSetsOffTheAction(String action, String column, String boss) throws SQLException {
+        String extension =
+                "CREATE SCHEMA ext; GRANT USAGE ON SCHEMA ext TO PUBLIC; CREATE EXTENSION citext SCHEMA ext;";
+        try (MoveRig rig = new MoveRig(
+                extension + """
+                CREATE TABLE people (id ext.citext PRIMARY KEY, mail ext.citext UNIQUE, boss ext.citext REFERENCES people (%s) ON UPDATE %s);
+                INSERT INTO people VALUES ('Ann', 'Ann', NULL), ('bob', 'bob', 'ann')""".formatted(column, action), Json.MAPPER.readTree("{\"people\": [\"id\"]}"))) {
+            rig.next.add(Database.newStore());
+            rig.next.getFirst().alter(extension);
+            rig.start().fill().cutOver();
+
+            Rig.served(rig.wrapped("UPDATE people SET " + column + " = 'ANN' WHERE boss IS NULL"));
+
+            String bobsBoss = "SELECT coalesce(boss::text, 'none') FROM people WHERE id::text = 'bob'";
+            assertThat(rig.next.getFirst().texts(bobsBoss)).containsExactly(boss);
+            assertThat(rig.old.texts(bobsBoss)).containsExactly(boss);
+            assertThat(rig.verify().faults()).isEmpty();
         }
     }
 

@@ -23,7 +23,8 @@ CREATE FUNCTION ${code}.act_${number}(_event text, OLD record, NEW record) RETUR
 BEGIN
   IF _event = 'DELETE' THEN
     ${onDelete};
-  ELSIF (${oldValues}) IS DISTINCT FROM (${newValues}) THEN
+  -- As the server does, it takes another spelling of the same value for a change.
+  ELSIF record_image_ne(ROW(${oldValues}), ROW(${newValues})) THEN
     ${onUpdate};
   END IF;
 END $switchback$;
