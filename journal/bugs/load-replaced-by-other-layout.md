@@ -37,5 +37,11 @@ Saving the rows before each overwrite was considered: it would have buried the f
 The trigger that looks for such a load is STABLE, and so was given the guard against rewrites. Plain SQL that had waited for a rewrite then got `40001`. `RewriteTest` caught it, and the trigger now names no table itself.
 
 Not covered, by the code:
-- A row that is loaded in the moment between a statement's snapshot and its mirror, while the triggers stay off.
 - Another record that a trigger writes when a repair, or the mirror of a postponed record at commit, sets it off. A refusal there could keep the repair from ending.
+
+Still open, and shown on a fleet (`write-overwrites-running-load`): a load that commits between a statement's snapshot and its mirror, while the triggers stay off. That is no mere moment, since the mirror
+waits for the load's row and then replaces it. A load set 700, a write added 1 to the earlier 1, and both layouts hold 2. A load that turns the triggers off and on in its own transaction is safe.
+Three fixes were worked through on paper, and none was built:
+- Refusing every write through the other layout while the triggers are off is complete. It also stops all of the shard's routed writes for as long as the load takes.
+- Asking after the mirror who replaced the snapshot's rows needs their `xmax`. The mirror locks a root and then writes it in a subtransaction, so that is often a multixact, which SQL cannot tell from a transaction's id. It also misses a loaded row that the mirror deleted.
+- Locking the record's rows with `NOWAIT` before the mirror ends the wait, but misses a load that commits while the statement runs. To keep the order of locks it must go into each form of the mirror.
