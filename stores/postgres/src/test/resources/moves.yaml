@@ -276,6 +276,12 @@ remarks:
       - things_name_key on public.things leaves out the placement column
     notes: [values of public.things_id_seq jump to 536870913]
 
+  a rule that keeps records apart by their keys:
+    new_shards: 2
+    in_new: CREATE EXTENSION btree_gist;
+    setup: CREATE EXTENSION btree_gist; ALTER TABLE things ADD CONSTRAINT one_holder EXCLUDE USING gist (name WITH =, id WITH <>);
+    warns: [one_holder on public.things leaves out the placement column]
+
   a merge in which values collide:
     old_shards: 2
     setup: ALTER TABLE things ADD UNIQUE (name);

@@ -141,6 +141,26 @@ class MergingMoveTest {
     }
 
     @Test
+    void aRuleThatComparesTheKeyByAnotherOperatorIsOneBetweenRecords() throws SQLException {
+        String extension = "CREATE EXTENSION btree_gist;";
+        rig = new MoveRig(
+                extension
+                        + "CREATE TABLE seats (id integer PRIMARY KEY, seat text, EXCLUDE USING gist (seat WITH =, id WITH <>));"
+                        + "INSERT INTO seats VALUES (1, 'a')",
+                Json.MAPPER.readTree("{\"seats\": [\"id\"]}"));
+        next = Database.newStore();
+        next.alter(extension);
+        rig.next.add(next);
+        rig.start().fill().cutOver().stopAgent();
+
+        write("UPDATE seats SET seat = 'b'");
+
+        assertThatThrownBy(() -> write("INSERT INTO seats VALUES (2, 'a')"))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
+        write("INSERT INTO seats VALUES (2, 'c')");
+    }
+
+    @Test
     void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
         rig = new MoveRig(
                 "CREATE TABLE box (id integer PRIMARY KEY, code text UNIQUE); INSERT INTO box VALUES (1, 'a')",

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param valid false for a constraint that is NOT VALID, or an index whose build failed
  * @param roles that a policy names
  * @param columns of its table that it uses in any way
- * @param key the columns of an index or foreign key, in order, with an empty name for an expression
+ * @param key the columns of an index or foreign key, in order, with an empty name for an expression, or for one that an exclusion
+ *     constraint compares by anything but equality
  * @param ordersEveryRow a B-tree with no WHERE
  * @param cascades a foreign key with an action that writes
  */

@@ -195,7 +195,9 @@ SELECT a.kind, coalesce(pg_partition_root(t.oid), t.oid)::text AS table, t.oid::
                  details.comments) AS after,
        details.columns, details.needs,
        ARRAY(SELECT coalesce(attname, '') FROM unnest(coalesce(f.conkey, (i.indkey::smallint[])[0:i.indnkeyatts - 1])) WITH ORDINALITY u(attnum, n)
-             LEFT JOIN pg_attribute c ON (c.attrelid, c.attnum) = (t.oid, u.attnum) ORDER BY n) AS key,
+             LEFT JOIN pg_attribute c ON (c.attrelid, c.attnum) = (t.oid, u.attnum)
+               AND NOT EXISTS (SELECT FROM pg_constraint x JOIN pg_operator o ON o.oid = x.conexclop[n] WHERE (x.tableoid, x.oid) = (a.class, a.id) AND oprname <> '=')
+             ORDER BY n) AS key,
        i.indpred IS NULL AND (SELECT amname = 'btree' FROM pg_class c JOIN pg_am m ON m.oid = c.relam WHERE c.oid = a.index) AS orders_every_row,
        coalesce(pg_partition_root(f.confrelid), f.confrelid)::text AS parent,
        ARRAY(SELECT attname FROM unnest(f.confkey) WITH ORDINALITY u(attnum, n) JOIN pg_attribute c ON (c.attrelid, c.attnum) = (f.confrelid, u.attnum) ORDER BY n) AS parent_key,

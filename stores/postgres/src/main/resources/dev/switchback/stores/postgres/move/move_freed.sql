@@ -32,7 +32,11 @@ BEGIN
       FROM generate_series(1, i.indnkeyatts) n) parts,
       format('(SELECT %s FROM (SELECT (($1)::%s).*) t WHERE %s) a', parts.list, row_type, predicate) own
     WHERE i.indrelid = _relation AND (i.indisunique OR i.indisexclusion)
-      AND NOT _key <@ ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = _relation AND attnum = ANY (i.indkey[:i.indnkeyatts - 1])));
+      AND NOT _key <@ ARRAY(
+        SELECT attname FROM generate_series(1, i.indnkeyatts) n JOIN pg_attribute ON attrelid = _relation AND attnum = i.indkey[n - 1]
+        -- Only equality on the key keeps a rule within one record.
+        WHERE NOT EXISTS (SELECT FROM pg_constraint k JOIN pg_operator o ON o.oid = k.conexclop[n]
+                          WHERE k.conrelid = _relation AND k.conindid = i.indexrelid AND oprname <> '=')));
 END $switchback$;
 
 -- Values that may clash have the same hash. So all do where that takes less than equality, or where a type has no hash.
