@@ -244,6 +244,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
 
     private Transplant transplant(
             Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks, List<PlannedFact> definitions) {
+        List<Long> leastEpochs = inspector.onEveryShard(
+                request.store(),
+                (session, _) -> LeastEpoch.of(session, Names.of(request.plan().dataset())));
         return new Transplant(
                 Transplant.FORMAT,
                 origin.keyColumns(),
@@ -264,10 +267,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 blocks.stream().map(SequenceBlock::afterRemoval).toList(),
                 wholeRows(origin, outcome),
                 definitions,
-                Collections.max(inspector.onEveryShard(
-                        request.store(),
-                        (session, _) ->
-                                LeastEpoch.of(session, Names.of(request.plan().dataset())))),
+                Collections.max(leastEpochs),
+                leastEpochs,
                 new Transplant.Demands(origin.sortedKeys(), settingsOf(origin).names()));
     }
 

@@ -103,6 +103,10 @@ greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (
 EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${code}.altered_forms)
   OR EXISTS (SELECT FROM ${state}.overhauls, ${state}.boot WHERE admitted)
 
+-- name: awaited
+EXISTS (SELECT FROM ${views}.altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM ${views}.altered_forms WHERE changes_records)
+  OR EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed') OR EXISTS (SELECT FROM ${state}.overhauls)
+
 -- name: with_one_layout
 SELECT ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
 
@@ -111,9 +115,7 @@ SELECT ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes})
 DO $switchback$ BEGIN
   -- By the views, since the earlier functions' text now names the new ones.
   IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN
-    INSERT INTO ${state}.overhauls
-    SELECT WHERE EXISTS (SELECT FROM ${oldCode}.altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM ${oldCode}.altered_forms WHERE changes_records)
-      OR EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed');
+    INSERT INTO ${state}.overhauls SELECT WHERE ${awaited};
   END IF;
   PERFORM ${code}.raise_least_epoch(${layout});
   DELETE FROM ${state}.columns;
