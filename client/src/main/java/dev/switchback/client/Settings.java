@@ -70,6 +70,15 @@ final class Settings {
     /** The open transaction is about to run SQL that may do this. */
     void expect(Effects effects) {
         variables.addAll(effects.variables());
+        // The setters are replayed all the same, so what is left of them must be read back.
+        if (effects.has(Effects.Kind.RESETS_ALL)) {
+            if (settings.containsKey("setSchema")) {
+                variables.add("search_path");
+            }
+            if (settings.keySet().stream().anyMatch(name -> name.startsWith("setClientInfo"))) {
+                variables.add("application_name");
+            }
+        }
         routines.note(effects.calls());
         variablesTouched |=
                 effects.has(Effects.Kind.RESETS_ALL) || !effects.variables().isEmpty();

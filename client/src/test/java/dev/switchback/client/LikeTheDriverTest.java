@@ -131,6 +131,16 @@ class LikeTheDriverTest extends SqlFixture {
         assertThat(main.ids()).containsExactly("1");
     }
 
+    @Test
+    void whatResetAllTookFromASetterStaysGone() throws SQLException {
+        alike(
+                doing(connection -> connection.setSchema("b")),
+                doing(connection -> connection.setClientInfo("ApplicationName", "b")),
+                execute("RESET ALL"),
+                doing(connection -> handOver()),
+                query(STATE));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRoleOutlastsTheReplayOfTheSessionsUser(boolean sessionIsLost) throws SQLException {
