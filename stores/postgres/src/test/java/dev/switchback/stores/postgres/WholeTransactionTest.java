@@ -102,7 +102,7 @@ class WholeTransactionTest {
                   'BEGIN UPDATE accounts SET balance = balance - 1 WHERE id = NEW.account; RETURN NULL; END';
                 CREATE CONSTRAINT TRIGGER charge AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION charge()""");
 
-        assertThat(rig.send(Kind.PATCH, "2", "{\"branch\": 99}").toString()).contains("422");
+        assertThat(rig.send(Kind.PATCH, "2", "{\"branch\": 99}").toString()).contains("504", "were undone");
     }
 
     @Test
@@ -261,6 +261,22 @@ class WholeTransactionTest {
                 .allSatisfy(part -> assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; " + part)
                                 .toString())
                         .contains("504", "other tables"));
+    }
+
+    @Test
+    void norIsARoutedWriteWhoseTriggerWroteAnotherTable() throws SQLException {
+        Database next = cutOver("").next.getFirst();
+        next.alter(HISTORY);
+
+        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 99}").toString()).contains("504", "other tables");
+        assertThat(rig.batch(List.of(
+                                rig.operation(Kind.PATCH, List.of("3"), "{\"balance\": 1}"),
+                                rig.operation(Kind.PATCH, List.of("2"), "{\"branch\": 99}")))
+                        .toString())
+                .contains("504", "other tables");
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"balance\": 7}"));
+
+        assertThat(next.texts("SELECT balance FROM history WHERE balance = 7")).hasSize(1);
     }
 
     @Test

@@ -49,6 +49,14 @@ BEGIN
   END IF;
   INSERT INTO ${move}.outbox
 ${entries};
+  IF _writer IN ('routed', 'group') AND _keys <> '{}' THEN
+    IF NOT ${code}.triggers_changed_more() THEN
+      RETURN;
+    ELSIF _writer = 'group' THEN
+      RAISE lock_not_available USING MESSAGE = 'a write whose triggers write other tables needs a transaction of its own';
+    END IF;
+    PERFORM ${code}.post_wide();
+  END IF;
 END $switchback$;
 
 -- Has the agent call that schema's await_carried after the commit.
@@ -421,7 +429,8 @@ BEGIN
   IF (SELECT admitted_at FROM ${move}.links WHERE link = _link) <> _admitted_at THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted';
   END IF;
-  SELECT CASE WHEN max(xid) = _xid + ${wide} THEN ${partly} ELSE '' END || min(reason) INTO _reason FROM ${move}.undone t
+  SELECT CASE WHEN bool_or(EXISTS (SELECT FROM ${move}.undone w WHERE w.id > _mark AND w.xid = t.xid % ${wide} + ${wide})) THEN ${partly} ELSE '' END
+         || min(reason) INTO _reason FROM ${move}.undone t
   WHERE id > _mark AND link = _link AND (xid % ${wide} = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter));
   IF _reason IS NULL AND _mark < ${code}.undone_mark() - ${undoneKept} THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'so many writes have been undone since, that this one may have been forgotten';

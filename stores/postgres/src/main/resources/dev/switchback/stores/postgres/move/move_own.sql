@@ -154,7 +154,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
         ${pinAgain}
       END IF;
-      IF NOT ${isOld} AND current_setting('switchback.captured', true) = 'on' THEN
+      IF NOT ${isOld} AND (current_setting('switchback.captured', true) = 'on' OR _stored IS NOT TRUE AND ${code}.triggers_changed_more()) THEN
         _ignored := ${code}.post(ARRAY[k], true);
       ELSE
         IF NOT ${isOld} THEN

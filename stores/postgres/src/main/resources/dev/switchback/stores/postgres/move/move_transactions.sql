@@ -48,13 +48,19 @@ BEGIN
   RETURN true;
 END $switchback$;
 
+-- The functions of the user's triggers on the dataset's tables.
+CREATE FUNCTION ${code}.users_triggers() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN QUERY
+  SELECT g.tgfoid FROM unnest(${tables}::oid[]) t(relation), LATERAL (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) part,
+    LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = part.relation AND NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ 'switchback(ix)?_' OFFSET 0) g;
+END $switchback$;
+
 -- Whether some trigger of the user's may read other records: it names their tables or a view, makes up a statement, or calls a function of theirs.
 CREATE FUNCTION ${code}.triggers_may_read() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN EXISTS (
-    SELECT FROM unnest(${tables}::oid[]) t(relation), LATERAL (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) part,
-      LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = part.relation AND NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ 'switchback(ix)?_' OFFSET 0) g,
-      LATERAL (SELECT prosrc FROM pg_proc WHERE oid = g.tgfoid OFFSET 0) f
+    SELECT FROM ${code}.users_triggers() g(tgfoid), LATERAL (SELECT prosrc FROM pg_proc WHERE oid = g.tgfoid OFFSET 0) f
     WHERE EXISTS (
       SELECT FROM regexp_matches(prosrc, '(?:"([^"]+)"|([\w$]+))(\s*\()?', 'g') found(parts), coalesce(parts[1], lower(parts[2])) word
       WHERE word = 'execute'
@@ -145,7 +151,23 @@ BEGIN
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
 END $switchback$;
 
--- Before a wrapped transaction commits. If it has written other tables too, a copy of one of its entries says so, with a wide xid.
+-- For a routed write, which can change more only by a trigger. Reading the locks costs more than looking for one.
+CREATE FUNCTION ${code}.triggers_changed_more() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN CASE WHEN EXISTS (SELECT FROM ${code}.users_triggers()) THEN ${code}.has_changed_more() ELSE false END;
+END $switchback$;
+
+-- A copy of one of this transaction's entries, with a wide xid, says that it has changed more.
+CREATE FUNCTION ${code}.post_wide() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _own bigint := pg_current_xact_id()::text;
+BEGIN
+  INSERT INTO ${move}.outbox
+  SELECT link, ${keyNames}, epoch, counter, xid + ${wide} FROM (
+    SELECT * FROM ${move}.outbox WHERE link = current_setting(${writtenLink})::integer AND xid = _own UNION ALL TABLE ${code}.late_posts) own LIMIT 1;
+END $switchback$;
+
+-- Before a wrapped transaction commits.
 CREATE FUNCTION ${code}.end_undoable() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _own bigint := pg_current_xact_id()::text;
@@ -160,9 +182,7 @@ BEGIN
   END IF;
   PERFORM ${code}.require_undoable();
   IF ${code}.has_changed_more() THEN
-    INSERT INTO ${move}.outbox
-    SELECT link, ${keyNames}, epoch, counter, xid + ${wide} FROM (
-      SELECT * FROM ${move}.outbox WHERE link = current_setting(${writtenLink})::integer AND xid = _own UNION ALL TABLE ${code}.late_posts) own LIMIT 1;
+    PERFORM ${code}.post_wide();
   END IF;
 END $switchback$;
 
