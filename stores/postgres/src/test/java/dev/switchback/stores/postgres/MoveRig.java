@@ -491,6 +491,10 @@ final class MoveRig implements AutoCloseable {
         return driver.openSide(orders, 0, isOld);
     }
 
+    int bucketOf(String key) {
+        return slicing.sliceOf(List.of(key)).bucket();
+    }
+
     Map<List<String>, String> records() {
         Map<List<String>, String> all = new LinkedHashMap<>();
         List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);

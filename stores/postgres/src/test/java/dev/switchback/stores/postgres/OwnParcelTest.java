@@ -146,6 +146,21 @@ class OwnParcelTest {
         assertThat(sender().take(List.of()).parcel().size()).isOne();
     }
 
+    @Test
+    void theOldStoreDeclinesWhatWouldChangeARecordThatItStillServes() throws SQLException {
+        move("""
+                CREATE TABLE lids (box text REFERENCES boxes ON DELETE CASCADE);
+                INSERT INTO lids VALUES ('1');
+                CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$
+                  BEGIN UPDATE boxes SET price = 9 WHERE id = '2'; RETURN NULL; END $$;
+                CREATE TRIGGER touching AFTER DELETE ON lids FOR EACH ROW EXECUTE FUNCTION touch()
+                """, false, true).stopAgent();
+        assertThat(rig.bucketOf("2")).isNotEqualTo(rig.bucketOf("1"));
+        mirror().alter(sql("UPDATE ${move}.fences SET authority = true WHERE bucket = " + rig.bucketOf("2")));
+
+        assertDeclined(write(Kind.DELETE, "1", null));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theAgentTakesTheShortWayAndDoesWithoutItWhereTheFunctionsAreOlder(boolean cutOver) throws SQLException {

@@ -69,8 +69,10 @@ ${update}
       RAISE feature_not_supported;
     END IF;
     SET CONSTRAINTS ALL DEFERRED;
+    _ignored := set_config(${keysBeingPut}, ARRAY[k]::text, true);
     _ignored := ${code}.store_exactly_one(k, _given);
     SET CONSTRAINTS ALL IMMEDIATE;
+    _ignored := set_config(${keysBeingPut}, '', true);
     _after := ${loadOld};
   END IF;
   IF (_given *= _after OR ${code}.same(_given, _after)) IS NOT TRUE THEN
