@@ -12,7 +12,7 @@ To the moving dataset's trigger, that write was unwrapped SQL, which nobody wait
 
 ## Fix
 In an agent's session the trigger raises a warning with its own code, its schema and the transaction's id. After the commit, the agent calls that dataset's `await_carried`, which
-returns once those records have no entry in the outbox. After 3 s the write gets 504. A landing whose trigger writes another move's tables waits in the same way, for one round.
+returns once those records have no entry in the outbox. After 3 s the write gets 504. A landing whose trigger writes another move's tables waits in the same way: see [the landing's own bug](landing-cascade-not-settled.md).
 
 For SQL that is wrapped for the other dataset, the trigger adds its dataset to the setting `switchback.reached`. The wrapper reads that in the statement that commits, and then
 waits in the same way, or gives `08007`. It cannot see a write that a deferred trigger makes at the commit itself, and an earlier release's wrapper does not ask.

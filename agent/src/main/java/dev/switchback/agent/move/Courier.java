@@ -150,7 +150,19 @@ public final class Courier {
         backlog = taken.more();
         Parcel parcel = taken.parcel();
         if (parcel.size() > 0) {
-            Optional<Outbox.Rejection> rejection = round.deliver(() -> receiver.land(parcel));
+            Optional<Outbox.Rejection> rejection;
+            try {
+                rejection = round.deliver(() -> receiver.land(parcel));
+            } catch (StoreException e) {
+                if (!mayBeUndone || !e.code().equals(StoreException.OTHER_MOVE_BEHIND)) {
+                    throw e;
+                }
+                // Another dataset's outage must not stop this link. The next round has the mark that tells the writers.
+                sender.noteUnconfirmed(parcel);
+                sender.clear(parcel);
+                compaction.noteCleared(parcel.size());
+                return;
+            }
             if (rejection.isPresent()) {
                 undo(parcel, rejection.get());
                 return;

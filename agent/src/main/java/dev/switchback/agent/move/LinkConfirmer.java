@@ -286,7 +286,7 @@ final class LinkConfirmer implements Confirmer {
         if (reason.equals(Outbox.BUSY)) {
             return DataReply.failed(503, "shard_busy", reason);
         }
-        if (reason.startsWith(Outbox.PARTLY)) {
+        if (reason.startsWith(Outbox.PARTLY) || reason.equals(Outbox.UNCONFIRMED)) {
             return unknown(reason);
         }
         return DataReply.failed(

@@ -276,6 +276,11 @@ class CourierTest {
         }
 
         @Override
+        public void noteUnconfirmed(Parcel landed) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void thin() {}
 
         @Override

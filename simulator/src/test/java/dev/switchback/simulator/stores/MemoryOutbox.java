@@ -244,6 +244,11 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     }
 
     @Override
+    public void noteUnconfirmed(Parcel landed) {
+        throw new UnsupportedOperationException("only one dataset moves");
+    }
+
+    @Override
     public void thin() {}
 
     @Override

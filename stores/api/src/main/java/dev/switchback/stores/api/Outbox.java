@@ -16,6 +16,10 @@ public interface Outbox {
     /** Begins the reason for undoing a transaction that has written other tables too. */
     String PARTLY = "its writes to the dataset were undone, and those to other tables stay: ";
 
+    /** Given in the place of such a reason, for a write that stands. See {@link #noteUnconfirmed}. */
+    String UNCONFIRMED =
+            "a foreign key or trigger wrote a dataset that is moving, whose new store has not confirmed that";
+
     /**
      * The outbox and the fences, from one snapshot.
      *
@@ -74,6 +78,9 @@ public interface Outbox {
 
     /** Puts the mirror's records back as new versions, unless something has changed since they were sent. */
     void undo(Parcel sent, Rejection rejection);
+
+    /** In the new store: raises the mark, and has {@code whyUndone} give {@link #UNCONFIRMED} for the parcel's writes. */
+    void noteUnconfirmed(Parcel landed);
 
     /** Why this version was undone, if it has been since the mark. Fails if the server has restarted since it settled. */
     Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version);

@@ -14,6 +14,9 @@ public final class StoreException extends RuntimeException {
     /** The code of a {@code FAILED} landing in a restarted old store, which has kept the records that it can hold. */
     public static final String CANNOT_TAKE_BACK = "cannot_take_back";
 
+    /** The code of a {@code LOST} landing that has stored all its records, and written a moving dataset that has not carried that. */
+    public static final String OTHER_MOVE_BEHIND = "other_move_behind";
+
     /** The code of a {@code REJECTED} call whose reply would be too large. A group's requests may still fit one by one. */
     public static final String TOO_LARGE = "too_large";
 

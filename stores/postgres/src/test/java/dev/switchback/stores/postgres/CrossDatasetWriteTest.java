@@ -8,7 +8,9 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -64,6 +66,71 @@ class CrossDatasetWriteTest {
 
             odd.alter("COMMIT");
         }
+    }
+
+    @Test
+    void aWriteWhoseLandingReachesAMoveThatIsBehindIsNotAcknowledgedAndStopsNoOther() throws SQLException {
+        try (MoveRig move = cutOverBesideAMoveThatIsBehind()) {
+            assertUnknown(move.send(Kind.DELETE, "1", null));
+            assertUnknown(move.wrapped("DELETE FROM people WHERE id = 2"));
+            Rig.served(move.send(Kind.DELETE, "3", null));
+
+            move.old.alter("DELETE FROM other.behind");
+            Rig.served(move.send(Kind.DELETE, "4", null));
+            assertThat(move.old.texts("TABLE people")).isEmpty();
+            assertThat(move.newRows(List.of("people"))).isEmpty();
+        }
+    }
+
+    @Test
+    void aCourierThatFindsTheWriteLandedWaitsToo() throws SQLException {
+        try (MoveRig move = cutOverBesideAMoveThatIsBehind()) {
+            move.stopAgent();
+            move.deleteUnsettled("1");
+            Parcel parcel = move.side(false).outbox().take(List.of()).parcel();
+
+            for (int courier = 0; courier < 2; courier++) {
+                assertThatThrownBy(() -> move.side(true).outbox().land(parcel))
+                        .isInstanceOfSatisfying(
+                                StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.LOST));
+            }
+            move.old.alter("DELETE FROM other.behind");
+            assertThat(move.side(true).outbox().land(parcel)).isEmpty();
+        }
+    }
+
+    /** A rig moves one dataset, so the leave's trigger and await_carried stand in for those of its own move. */
+    private static MoveRig cutOverBesideAMoveThatIsBehind() throws SQLException {
+        MoveRig move = new MoveRig(
+                """
+                CREATE TABLE people (id integer PRIMARY KEY);
+                CREATE TABLE leave (person integer PRIMARY KEY REFERENCES people ON DELETE CASCADE);
+                INSERT INTO people VALUES (1), (2), (3), (4);
+                INSERT INTO leave VALUES (1), (2), (4);
+                CREATE SCHEMA other;
+                CREATE TABLE other.behind AS SELECT true;
+                CREATE FUNCTION other.await_carried(bigint) RETURNS void LANGUAGE plpgsql AS $$
+                BEGIN
+                  IF EXISTS (TABLE other.behind) AND pg_xact_status($1::text::xid8) = 'committed' THEN
+                    RAISE SQLSTATE 'SB503';
+                  END IF;
+                END $$;
+                CREATE FUNCTION other.capture() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN
+                  PERFORM set_config('%s', 'other', true);
+                  RAISE WARNING USING ERRCODE = '%s', SCHEMA = 'other', DETAIL = pg_current_xact_id();
+                  RETURN NULL;
+                END $$;
+                CREATE TRIGGER capture AFTER DELETE ON leave FOR EACH ROW EXECUTE FUNCTION other.capture()
+                """.formatted(SqlTicket.REACHED, OtherMoves.CODE), Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
+        return move.start().fill().cutOver().awaitMark();
+    }
+
+    private static void assertUnknown(DataReply reply) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        DataReply.Failed.class,
+                        failed -> assertThat(failed.problem().status()).isEqualTo(504));
     }
 
     /** As the wrapper does. */

@@ -117,10 +117,31 @@ public final class PostgresOutbox implements Outbox {
     public Optional<Rejection> land(Parcel parcel) {
         Parcel bare = Parcels.withoutSteps(parcel);
         return Errors.unlessUndefined(
-                        bare.parts().size() < parcel.parts().size(),
-                        () -> call(landInSteps, PostgresOutbox::rejection, link, parcel),
-                        () -> call(land, PostgresOutbox::rejection, link, bare))
-                .getFirst();
+                bare.parts().size() < parcel.parts().size(),
+                () -> land(sending(), landInSteps, parcel),
+                // A landing may wait for locks, and no wrapped transaction of this store waits for it.
+                () -> land(site.server().courier(), land, bare));
+    }
+
+    private Optional<Rejection> land(Session session, String sql, Parcel parcel) {
+        try (session) {
+            Optional<Rejection> rejection = session.query(
+                            sql, PostgresOutbox::rejection, Parcels.parameters(link, parcel))
+                    .getFirst();
+            // After a rejection nobody is answered, and the rest is sent again.
+            if (rejection.isEmpty()) {
+                awaitOtherMoves(session);
+            }
+            return rejection;
+        }
+    }
+
+    private static void awaitOtherMoves(Session landed) {
+        try {
+            landed.awaitOtherMoves();
+        } catch (StoreException e) {
+            throw new StoreException(StoreException.Kind.LOST, StoreException.OTHER_MOVE_BEHIND, e.getMessage(), e);
+        }
     }
 
     private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
@@ -205,6 +226,18 @@ public final class PostgresOutbox implements Outbox {
     }
 
     @Override
+    public void noteUnconfirmed(Parcel landed) {
+        List<@Nullable String> versions = Parcels.versions(landed);
+        call(
+                scope.fill("SELECT ${code}.note_unconfirmed(?, " + Parcels.TEXT + ", ?, ?)"),
+                _ -> true,
+                link,
+                versions.get(1),
+                versions.get(2),
+                versions.get(3));
+    }
+
+    @Override
     public Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version) {
         return reason(
                 link, settled.admittedAt().value(), mark, key, version.epoch().value(), version.counter(), null);
@@ -247,8 +280,7 @@ public final class PostgresOutbox implements Outbox {
     }
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        // A landing may wait for locks, and no wrapped transaction of this store waits for it.
-        try (Session session = sql.equals(land) ? site.server().courier() : sending()) {
+        try (Session session = sending()) {
             List<T> rows = session.query(sql, reader, Parcels.parameters(values));
             session.awaitOtherMoves();
             return rows;

@@ -337,6 +337,19 @@ BEGIN
   RETURN ${code}.clear_entries(_link, _stamps::bigint[], _keys::${code}.key[], _epochs::bigint[], _counters::bigint[]);
 END $switchback$;
 
+-- These writes stand. Their writers look among the undone ones for why they may not be acknowledged.
+CREATE FUNCTION ${code}.note_unconfirmed(_link integer, _keys text, _epochs text, _counters text)
+RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM FROM ${move}.move FOR UPDATE;
+  INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason)
+  SELECT _link, ${keyOfK}, e.epoch, e.counter, e.xid % ${wide}, ${unconfirmed}
+  FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
+    LATERAL (SELECT * FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e;
+  DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
+END $switchback$;
+
 -- Locks the records, and gives the items whose version this store is still at.
 CREATE FUNCTION ${code}.still_current(_items ${code}.item[]) RETURNS ${code}.item[] LANGUAGE plpgsql AS $switchback$
 DECLARE

@@ -73,6 +73,10 @@ ${update}
     _ignored := ${code}.store_exactly_one(k, _given);
     SET CONSTRAINTS ALL IMMEDIATE;
     _ignored := set_config(${keysBeingPut}, '', true);
+    -- Only land keeps a note of that.
+    IF ${isOld} AND current_setting(${reached}, true) <> '' THEN
+      RAISE feature_not_supported;
+    END IF;
     _after := ${loadOld};
   END IF;
   IF (_given *= _after OR ${code}.same(_given, _after)) IS NOT TRUE THEN
