@@ -32,7 +32,7 @@ The other ways to a 503 were read, and none was found that follows a commit whic
 | The agent | If the transaction is in the new store's list of undone writes, which commits with the undoing. The old store has recorded its refusal before that, so a late courier cannot land the write. |
 
 ## Fix
-A reading of a move's new store under load may show a write that got 503, if the request was still open at some time during the reading. That holds for no reading of the old store, of a suspended store or at rest,
+A reading of a move's new store under load may show a write that got 503, if the request was still open at some time during the reading. That holds for no reading of the old store, of a new store that is suspended or has no slice cut over, or at rest,
 for none that begins after the 503, and for no client's read.
 
 ## Test
@@ -43,5 +43,7 @@ every refused write was gone from both stores by its 503.
 None in the product.
 
 ## What failed on the way
-Nothing. The same rounds on the record API still give violations, because a router sends an undone write again and the undoing has used up two versions. The checker stays that strict, since
+A reviewer (a model) who had not written the change agreed that the checker was wrong, and found the first replacement too loose: it also excused a new store that was only a mirror, before a cutover or after a rollback. It no longer does.
+
+The same rounds on the record API still give violations, because a router sends an undone write again and the undoing has used up two versions. The checker stays that strict, since
 one of those is a real fault: [a conditional write can then get 412](undone-write-fails-own-condition.md).

@@ -107,11 +107,8 @@ public final class LeaveChecker {
         long[] contents = new long[byTicket.keySet().stream().reduce(0, Math::max) + 1];
         byTicket(reading.rows(), "the tables at '" + reading.step() + "'")
                 .forEach((ticket, row) -> contents[ticket] = row.content());
-        var snapshot = new Snapshot(
-                reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of());
-        return reading.owedUntil().isPresent()
-                ? snapshot.ofNewStore(reading.owedUntil().getAsLong())
-                : snapshot;
+        return new Snapshot(reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of())
+                .ofNewStore(reading.mayServe(), reading.owedUntil());
     }
 
     /** Each row must be a request that was made, be there once, and have an id that no other request ever had. */

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  *     the other store has yet to get, and that may never count.
  * @param contents the {@link Content} of each of the shard's keys, at index {@code key / shards}
  * @param unequalKeys records that the two layouts held differently, and rows that belonged to no record of this shard
- * @param undoable it is of a move's new store, which commits a write before the old one has judged it
+ * @param undoable it is of a move's new store as an authority, which commits a write before the old one has judged it
  */
 @SuppressWarnings("ArrayRecordComponent") // Millions of boxed values would dwarf the history.
 public record Snapshot(
@@ -69,9 +69,9 @@ public record Snapshot(
         return new Snapshot(step, shard, shards, settled, Math.min(from, moment), to, contents, unequalKeys);
     }
 
-    /** As {@link #owedUntil}, for a move's new store. One that is suspended takes no client's write. */
-    public Snapshot ofNewStore(long owedUntil) {
-        return owedUntil < from
+    /** As {@link #owedUntil}, for a move's new store. One that is suspended, or only a mirror, takes no client's write. */
+    public Snapshot ofNewStore(boolean mayServe, long owedUntil) {
+        return !mayServe || owedUntil < from
                 ? owedUntil(owedUntil)
                 : new Snapshot(step, shard, shards, settled, from, to, contents, unequalKeys, true);
     }

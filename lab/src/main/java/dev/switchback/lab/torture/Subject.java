@@ -204,7 +204,11 @@ sealed interface Subject {
             }
             load.checkpoint(asInFirstRound(round, Layouts.OLD));
             ToLongFunction<String> owedUntil = suspensions.beforeReading(status.name());
-            load.checkpoint(asInFirstRound(round, Layouts.NEW), () -> owedUntil.applyAsLong(Suspensions.ANY_LAYOUT));
+            boolean mayServe = status.slicesCutOver() > 0
+                    || status.phase() == MigrationStatus.Phase.CUTOVER
+                    || status.phase() == MigrationStatus.Phase.ROLLBACK;
+            load.checkpoint(
+                    asInFirstRound(round, Layouts.NEW), mayServe, () -> owedUntil.applyAsLong(Suspensions.ANY_LAYOUT));
         }
 
         @Override

@@ -117,11 +117,15 @@ class LeaveCheckerTest {
     void onlyANewStoreThatServesMayHoldARequestAndOnlyUntilIts503() {
         write(Kind.PUT, 503, MADE);
         var during = new LeaveReading("during", false, now + 1, now + 2, List.of(SEEDED, MADE));
-        readings.add(during.ofNewStore(Long.MAX_VALUE));
+        readings.add(during.ofNewStore(true, Long.MAX_VALUE));
         assertThat(broken()).isEmpty();
 
         var after = new LeaveReading("after", false, now + 6, now + 7, List.of(SEEDED, MADE));
-        for (LeaveReading wrong : List.of(during, during.ofNewStore(now), after.ofNewStore(Long.MAX_VALUE))) {
+        for (LeaveReading wrong : List.of(
+                during,
+                during.ofNewStore(false, Long.MAX_VALUE),
+                during.ofNewStore(true, now),
+                after.ofNewStore(true, Long.MAX_VALUE))) {
             readings.set(0, wrong);
             assertThat(broken()).as("%s", wrong).containsExactly(P1);
         }

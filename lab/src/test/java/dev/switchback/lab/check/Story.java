@@ -163,7 +163,7 @@ final class Story {
 
     void storedInNewStore(long at, long content) {
         storedUnderLoad(at, content);
-        snapshots.add(snapshots.removeLast().ofNewStore(Long.MAX_VALUE));
+        snapshots.add(snapshots.removeLast().ofNewStore(true, Long.MAX_VALUE));
     }
 
     void layoutsDiffered() {
