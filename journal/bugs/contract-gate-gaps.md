@@ -33,5 +33,5 @@ Going by a function's own search path let contract drop a table that a trigger n
 The path now clears a name only if it finds another table first. `ContractGateTest.aFunctionsOwnSearchPathMayBeSpelledWithoutSpaces` failed before that.
 
 A helper that a function called by its bare name, on that function's own search path, was not followed (`ddl-gate-misses-helper-on-own-path`, by a later tester of fixes, a model).
-A bare name now also means a function on the caller's path, and one that has no namesake on ours. `ContractGateTest.aHelperIsFoundOnItsCallersSearchPath` failed before that.
+A bare name now also means a function on the caller's path, and, for a caller with no path, one that has no namesake on ours. Without that condition another tenant's helper barred contract (`ddl-gate-blames-other-tenants-helper`, by the fix's tester, a model). `ContractGateTest.aHelperIsFoundOnItsCallersSearchPath` failed before that.
 By that tester's reading, a helper that inherits its caller's path, and names a table that is off ours, is still missed.

@@ -46,4 +46,4 @@ A blank beside a real value now counts for nothing, so a trigger that did mean r
 The second was also `links-null-argument-hides-other-record`. That tester found `plan` to accept `id = ANY (ARRAY[own, other])`, `id = (SELECT coalesce(boss, id) ...)` and `id IN (SELECT own) OR id = NEW.other`, which stay open.
 
 A later tester of fixes (a model) lost half the updates of a house account that way, with `CASE WHEN ... THEN 0 ELSE NEW.id END` (`links-reshard-trigger-misses-record-zero`). A blank that a `CASE` or a branch of an `IF`
-chooses now counts as another record. Two more bodies of `TriggerReachTest` failed before that. A variable that starts as 0, and is given the row's value only in a branch, is still missed.
+chooses now counts as another record. Two more bodies of `TriggerReachTest` failed before that. At first a `CASE` in any assignment counted for all (`links-reshard-refuses-case-on-operation`, by the fix's tester, a model). A variable that starts as 0, and is given the row's value only in a branch, is still missed.

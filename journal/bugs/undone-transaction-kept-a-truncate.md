@@ -15,7 +15,11 @@ A transaction that changes more than the dataset must get `08007` when it is und
 `has_changed_more` also counts temporary tables, large objects, refreshed views, and every exclusive lock on a relation or another object, dropped ones included.
 
 ## Test
-`WholeTransactionTest.aTransactionOfWhichAPartStaysIsNotCalledUndone`, whose four new cases failed before the fix.
+`WholeTransactionTest.aTransactionOfWhichAPartStaysIsNotCalledUndone`, which failed before the fix.
 
 ## Cost
-A lock does not say whether anything changed. An undone transaction that has only locked another table, or used one that goes at commit, now gets `08007` in place of its rejection.
+A lock does not say whether anything changed. An undone transaction that has only locked another table, or written a temporary one that is emptied at commit, now gets `08007` in place of its rejection.
+
+## What failed on the way
+At first every temporary table counted, so a job that staged its rows in one stalled its link behind a locked row (`wrapper-temp-table-stalls-link`, by the fix's tester, a model). One that the transaction
+has made no longer counts (`butATemporaryTableOfItsOwnMakingIsNoSuchPart`).

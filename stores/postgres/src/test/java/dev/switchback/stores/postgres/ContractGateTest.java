@@ -115,7 +115,10 @@ class ContractGateTest {
                 CREATE FUNCTION stock() RETURNS integer LANGUAGE plpgsql SET search_path = billing, public AS $$ BEGIN RETURN checked(); END $$;
                 CREATE VIEW summary AS SELECT stock();
                 CREATE FUNCTION other() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN checked(); END $$;
-                CREATE VIEW unrelated AS SELECT other()""", TABLES).adopt().migrate(TO_GOODS)) {
+                CREATE SCHEMA tenant;
+                CREATE FUNCTION tenant.counted() RETURNS integer LANGUAGE sql AS 'SELECT 1';
+                CREATE FUNCTION tenant.own() RETURNS integer LANGUAGE plpgsql SET search_path = tenant AS $$ BEGIN RETURN counted(); END $$;
+                CREATE VIEW unrelated AS SELECT other(), tenant.own()""", TABLES).adopt().migrate(TO_GOODS)) {
             assertThat(rig.mirror().contractBlockers())
                     .singleElement()
                     .asString()

@@ -73,6 +73,7 @@ class TriggerReachTest {
                 INSERT INTO parts (id, thing_id) SELECT -id, thing_id FROM parts WHERE thing_id = NEW.thing_id
                 UPDATE things SET total = 1 WHERE id = CASE WHEN NEW.price = 0 THEN OLD.thing_id ELSE NEW.thing_id END AND total > 0
                 DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE thing_id = NEW.thing_id ORDER BY id OFFSET 5)
+                v := 0; v := CASE WHEN TG_OP = 'DELETE' THEN OLD.thing_id ELSE NEW.thing_id END; DELETE FROM parts WHERE thing_id = v
                 v := 0; v := NEW.thing_id; UPDATE things SET total = 1 WHERE id = v
                 UPDATE things SET total = 1 WHERE id = coalesce(NEW.thing_id, OLD.thing_id, 0)
                 PERFORM add(NEW.thing_id, NULL)

@@ -256,11 +256,18 @@ class WholeTransactionTest {
                         "INSERT INTO letters VALUES ('moved')",
                         "TRUNCATE letters",
                         "SELECT drop_letters()",
-                        "CREATE TEMPORARY TABLE drafts AS SELECT 1 AS id",
                         "SELECT lo_from_bytea(0, 'moved')"))
                 .allSatisfy(part -> assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; " + part)
                                 .toString())
                         .contains("504", "other tables"));
+    }
+
+    @Test
+    void butATemporaryTableOfItsOwnMakingIsNoSuchPart() throws SQLException {
+        assertThat(cutOver("").wrapped("""
+                        CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text) ON COMMIT DROP;
+                        INSERT INTO staged DEFAULT VALUES;
+                        UPDATE accounts SET branch = 99 WHERE id IN (SELECT id FROM staged)""").toString()).contains("422");
     }
 
     @Test

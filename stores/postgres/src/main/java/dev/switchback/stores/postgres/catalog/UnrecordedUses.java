@@ -21,7 +21,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
                     .formatted(NAME));
 
     /**
-     * @param visible its bare name means it on our search path, or else nothing there, so that only another path can give it a meaning
+     * @param known some function on our search path has its name
      * @param calls the server has recorded that it calls the function that was asked about
      */
     private record Routine(
@@ -29,6 +29,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
             String schema,
             String name,
             boolean visible,
+            boolean known,
             String label,
             String body,
             boolean calls,
@@ -38,10 +39,13 @@ record UnrecordedUses(Session session, List<String> dropped) {
                     .splitAsStream(caller.path())
                     .map(each -> each.strip().replace("\"", ""))
                     .anyMatch(each -> each.equals(schema) || each.equals("$user"));
+            // A caller with no path runs on that of its own caller, which alone can give an unknown name a meaning.
+            boolean goesByItsName =
+                    visible || isOnItsPath || (!known && caller.path().isEmpty());
             return SqlText.mentions(caller.body()).stream()
                     .anyMatch(each -> each.called()
                             && each.name().equals(name)
-                            && (each.schema() == null ? visible || isOnItsPath : schema.equals(each.schema())));
+                            && (each.schema() == null ? goesByItsName : schema.equals(each.schema())));
         }
     }
 

@@ -263,11 +263,10 @@ final class TriggerReach {
                     .filter(each -> !each.at(0).is("null"))
                     .toList();
             // Beside a real value, a blank one only stands in until that is known, unless a condition chooses it.
-            boolean isChosen = expressions.stream()
-                    .flatMap(Phrase::withInner)
-                    .anyMatch(part -> part.placesOf("case").findAny().isPresent());
-            List<Phrase> real =
-                    outcomes.stream().filter(each -> isChosen || !isBlank(each)).toList();
+            List<Phrase> real = expressions.stream()
+                    .flatMap(expression -> expression.outcomes().filter(each -> chooses(expression) || !isBlank(each)))
+                    .filter(outcomes::contains)
+                    .toList();
             return (real.isEmpty() ? outcomes : real).stream().allMatch(outcome -> hasOwn(outcome, followed));
         }
 
@@ -294,6 +293,12 @@ final class TriggerReach {
                     || (given
                             && tables.stream()
                                     .noneMatch(table -> table.storedNames().contains(value.name())));
+        }
+
+        private static boolean chooses(Phrase expression) {
+            return expression
+                    .withInner()
+                    .anyMatch(part -> part.placesOf("case").findAny().isPresent());
         }
 
         private static boolean isBlank(Phrase expression) {

@@ -4,7 +4,7 @@
 -- The user's functions that have one of these words somewhere in their text, or that are recorded as calling the function with this id.
 WITH given AS (SELECT ?::text[] AS words, ?::bigint::oid AS called)
 SELECT p.oid::bigint AS id, nspname AS schema, proname AS name, p.oid::regprocedure::text AS label, prosrc AS body, calls,
-       pg_function_is_visible(p.oid) OR NOT EXISTS (SELECT FROM pg_proc o WHERE o.proname = p.proname AND pg_function_is_visible(o.oid)) AS visible,
+       pg_function_is_visible(p.oid) AS visible, EXISTS (SELECT FROM pg_proc o WHERE o.proname = p.proname AND pg_function_is_visible(o.oid)) AS known,
        concat((SELECT substring(setting FROM '^search_path=(.*)') FROM unnest(proconfig) setting WHERE starts_with(setting, 'search_path='))) AS path
 FROM given, (SELECT p.*, nspname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' OFFSET 0) p,
      LATERAL (SELECT p.oid IN (SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_proc'::regclass, called))) d(calls)

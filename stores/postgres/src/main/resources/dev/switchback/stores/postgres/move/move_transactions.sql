@@ -148,7 +148,9 @@ BEGIN
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
            OR c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})
+              -- A temporary table that this transaction has made, as its row type tells, held nothing before.
+              AND (c.relpersistence <> 't' OR EXISTS (SELECT FROM pg_type WHERE oid = c.reltype AND age(xmin) > 0))));
 END $switchback$;
 
 -- For a routed write, which can change more only by a trigger. Reading the locks costs more than looking for one.
