@@ -32,6 +32,21 @@ The peer and the limit were not run. All six histories passed the check, with no
 Two of the three slow runs met a busy host, but the one of 76 s did not. The slow runs lost their time in the copy. The likely cause, which was not tested, is the throttle:
 mirrored writes now start nearer to 20 ms, which leaves the copy less room.
 
+### Near the end of the round
+
+The same command with `--seed 5209`, and 8ff4ad2c as "after". All six histories passed the check, with no failed request. **The median time to verified went from 16 s to 28 s.**
+
+| | Before | After |
+|---|---|---|
+| Seconds to verified | 163.0, 16.2, 14.2 | 20.6, 44.1, 28.0 |
+| Write p99 until verified, ms | 16.3, 18.0, 17.7 | 19.7, 16.6, 16.3 |
+| The same in the worst 10 s window | 29.3, 20.3, 17.7 | 22.5, 23.5, 22.1 |
+| The same on the worst shard | 17.0, 20.0, 18.7 | 21.4, 17.6, 18.2 |
+| `p99_held` | no, no, yes | no, no, no |
+| Write p99 before the start, ms | 10.0, 7.0, 7.0 | 8.1, 8.4, 7.9 |
+| Longest wait across a cutover or rollback, ms | 31, 23, 27 | 32, 45, 34 |
+| Seconds that the machine's cores waited for the host's | 49.4, 1.5, 1.2 | 1.9, 1.2, 1.1 |
+
 ### The shards' shared budget alone
 
 The one fix that changed the throttle, [a budget that an agent's shards share](bugs/copy-on-many-shards-overloads.md), was the first suspect. It is not the cause.
