@@ -100,7 +100,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | H5 | [Controllers on empty folders retired every router](empty-controllers-retire-routers.md) | partly fixed |
 | H6 | [A restored old store was never readmitted if records of two links had swapped a unique value](swap-across-links-stopped-readmit.md) | fixed |
 | H6 | [A row on the wrong shard stopped a merge, and `status` blamed a lock](misplaced-row-stops-merge.md) | fixed |
-| H6 | [One byte that is not UTF-8 stopped a whole link](foreign-byte-stops-link.md) | fixed but for keys |
+| H6 | [One byte that is not UTF-8 stopped a whole link](foreign-byte-stops-link.md) | partly fixed |
 | H6 | [One locked row in the old store stopped every write of a link](locked-row-stopped-link.md) | fixed |
 | H6 | [Wrapped transactions filled a pooler's pool, and starved the courier that they waited for](shared-pool-starves-courier.md) | fixed |
 | H7 | [A copy that had filled the disk could not be rolled back](full-disk-bars-rollback.md) | fixed for migrations that this release starts |
@@ -126,7 +126,9 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | N2 | [A disk from before the move stayed unfenced while the new store was down](unfenced-while-new-store-down.md) | partly fixed |
 | N5 | [Nothing said that a suspension's writes may have been lost](suspended-writes-lost-in-silence.md) | fixed |
 |  | [A CallableStatement failed for good after a handoff or an error](wrapper-forgets-out-parameters.md) | fixed |
+|  | [A backup from before a detach served while the move was being copied again](restore-before-reattached-copy.md) | fixed |
 |  | [A body that broke off after `Upgrade: h2c` was passed on as whole](upgrade-cuts-a-body.md) | fixed |
+|  | [A conditional write that met a lock in the old store got 412](undone-write-fails-own-condition.md) | open |
 |  | [A connection that was reset held a node's event loop up](reset-connection-held-a-node-up.md) | fixed |
 |  | [A cutover brought back a search pipeline that had been replaced](replaced-search-pipeline-came-back.md) | fixed |
 |  | [A database that was put back in a later one's place was trusted](database-put-back-is-trusted.md) | fixed |
@@ -135,26 +137,34 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A disk that still had a dropped partition was never readmitted](dropped-partition-bars-readmit.md) | fixed |
 |  | [A document that shows an integer's width was stale after a widening](document-showed-an-integers-width.md) | fixed |
 |  | [A filter on the stable alias, or a block, kept a rollback from ending](aliases-barred-a-rollback.md) | fixed |
+|  | [A large batch can be kept in part after a restore of the old store](batch-kept-in-part.md) | open |
 |  | [A large wrapped statement committed, and was told that its outcome was unknown](wrapper-gives-up-on-a-backlog.md) | fixed |
 |  | [A leader with a slow disk kept the lead, and nothing committed](slow-leader-disk.md) | fixed |
 |  | [A listing could not get past a link's range, a large record or a long key](listings-that-could-not-go-on.md) | fixed |
+|  | [A loaded table that was attached was taken for a new partition, and ETags stood still](loaded-partition-taken-for-new.md) | fixed |
+|  | [A lone write's landing changed another record, in one store only](own-parcel-reached-other-record.md) | fixed |
 |  | [A mistake in a query, which OpenSearch answers with 500, was called an outage](mistaken-search-called-an-outage.md) | fixed |
 |  | [A move's contract crashed PostgreSQL 18](contract-crashes-postgresql-18.md) | fixed before any release had it |
 |  | [A move's design went on naming a partition that had gone](design-names-a-lost-partition.md) | fixed |
+|  | [A move's restored old store brought back what a TRUNCATE had removed](restore-undid-truncate.md) | partly fixed |
 |  | [A move's start and end were defeated by short, ordinary transactions](steps-took-a-second-lock.md) | fixed |
 |  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | fixed |
 |  | [A publication's row filter on a layout's table failed every update](publication-fails-updates.md) | partly fixed |
 |  | [A query's script ran on tombstones, and failed the search](script-runs-on-tombstones.md) | fixed |
 |  | [A readmit held every writer while it restamped](readmit-restamps-under-lock.md) | fixed |
+|  | [A rebuild's rollback brought back a layout that had not followed a shard's restore](rolled-back-index-missed-a-restore.md) | fixed |
 |  | [A removal kept an added column on some shards and dropped it on others](rollback-leaves-shards-unlike.md) | fixed |
 |  | [A repair overwrote a good value with its rounded copy](repair-takes-a-rounded-copy.md) | fixed |
 |  | [A replaced new store sorted otherwise, and verification passed a missing row](replaced-store-sorts-otherwise.md) | fixed |
 |  | [A restore of the controllers retired every router that had been redeployed](restore-retires-moved-router.md) | fixed |
 |  | [A restore of the controllers sent traffic back to a former primary](restore-forgets-readdress.md) | partly fixed |
-|  | [A restored old store stays closed if a rule was changed under its own name](restore-keeps-earlier-rule.md) | open |
+|  | [A restored new store cannot undo a write that was in flight at its backup](restored-new-store-cannot-undo.md) | open |
+|  | [A restored old store stayed closed if a rule was changed under its own name](restore-keeps-earlier-rule.md) | fixed |
 |  | [A root row that gives no record was reset by a PATCH, and ended a listing](root-row-that-gives-no-record.md) | fixed |
+|  | [A routed write was acknowledged before what its trigger or key had written was in both stores](triggers-write-not-awaited.md) | fixed |
 |  | [A routed write's trigger went by a write that was then undone](trigger-trusts-undone-write.md) | partly fixed |
 |  | [A row in a default partition kept a move from taking a new partition](default-partition-bars-amendment.md) | partly fixed |
+|  | [A schema that `RESET ALL` had taken back returned after a handoff](wrapper-reset-schema-came-back.md) | fixed |
 |  | [A search that took OpenSearch over 7 s always got 503](slow-search-never-answered.md) | fixed |
 |  | [A second restore revived a revoked token, and ended a good one](second-restore-mixes-up-tokens.md) | fixed |
 |  | [A sequence that stayed in a move's old store could run into the new store's ids](rules-weaken-at-contract.md) | partly fixed |
@@ -170,16 +180,19 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A suspended layout's aliases went on answering if it was red, or the disk was full](aliases-open-on-a-sick-cluster.md) | fixed |
 |  | [A swap of unique values was undone while the old table had an added column](swap-refused-beside-an-added-column.md) | fixed |
 |  | [A transaction from before the copy found a replaced table empty](old-snapshot-finds-table-empty.md) | fixed on the primary |
+|  | [A transaction that was told to run again had already emptied another table](undone-transaction-kept-a-truncate.md) | fixed |
 |  | [A trigger that writes another record missed it after a reshard, or failed during a canary](trigger-reached-another-record.md) | partly fixed |
 |  | [A value that a function failed on, with an unlisted code, suspended an index](one-error-code-stopped-an-index.md) | fixed |
+|  | [A wrapped connection for one placement value can read another link's unsettled write](wrapped-read-of-another-link.md) | open |
 |  | [A wrapped connection that lost its session went on with an earlier tenant](wrapper-restores-earlier-setting.md) | fixed |
 |  | [A wrapped reader that had a transaction id did not wait for the standby](reader-with-an-id-not-confirmed.md) | fixed |
 |  | [A wrapped statement lacked the holdability that had just been set](wrapper-holdability.md) | fixed |
+|  | [A wrapped transaction committed a value that it had computed from an undone write](write-built-on-an-undone-read.md) | fixed |
 |  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
-|  | [A write that got 503 was in the tables afterwards](refused-write-was-stored.md) | open |
 |  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
 |  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | open |
-|  | [A write's reply lacks what a new table's trigger wrote to the root's row](reply-misses-roll-up.md) | open |
+|  | [A write whose landing cascaded into a moving dataset was acknowledged with one copy](landing-cascade-not-settled.md) | fixed for landings in an old store |
+|  | [A write's reply lacked what a new table's trigger wrote to the root's row](reply-misses-roll-up.md) | fixed |
 |  | [A write's reply was read before the deferred triggers had run](reply-came-before-deferred-triggers.md) | fixed |
 |  | [A writer's own setting hid a changed key from a move's old store](setting-hid-a-changed-key.md) | fixed |
 |  | [Adopting an index could erase an inner field](adoption-missed-an-inner-field.md) | fixed |
@@ -192,8 +205,13 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [An alias that was added after a cutover did not follow the rollback, and was deleted](alias-lost-in-rollback.md) | fixed |
 |  | [An earlier disk's partitions were told by their names alone](stale-disk-partitions-by-name.md) | partly fixed |
 |  | [An emptied old store was not filled if two records referred to each other](refill-stops-at-mutual-keys.md) | fixed |
+|  | [An empty search cluster is not filled if the first shard has gone back to before the index](empty-cluster-and-earlier-first-shard.md) | open |
+|  | [An exclusion constraint with `<>` on the key was taken for a rule within one record](exclusion-on-key-taken-for-local.md) | fixed |
+|  | [An index that went back together with the first shard was trusted](index-and-first-shard-restored-together.md) | fixed |
 |  | [An old store on an earlier disk lost a rule and never got its successor](stale-disk-lacks-added-rule.md) | fixed |
 |  | [An old store that was restored across a swap of unique values stayed closed](restore-across-a-swap.md) | partly fixed |
+|  | [An undone routed write kept what its trigger had written](undone-write-keeps-trigger-rows.md) | partly fixed |
+|  | [At a release, a copy of the index was taken for its successor](copy-of-an-index-took-its-aliases.md) | fixed |
 |  | [Columns added in different orders stopped a link for good](amend-columns-in-different-orders.md) | fixed |
 |  | [Contract's gate missed a nightly writer of the old layout, and a trigger that needs a table which goes](contract-gate-gaps.md) | partly fixed |
 |  | [DROP COLUMN ... CASCADE during a migration failed the table's writes](drop-column-cascade.md) | fixed |
@@ -201,17 +219,21 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [ETags stood still when a record changed with no rewrite](versions-stand-still-without-rewrite.md) | partly fixed |
 |  | [Every wrapped commit needed the right to log a message](wrapper-needed-the-right-to-log.md) | fixed |
 |  | [Hiding tombstones undid a team's change of its alias](alias-change-overwritten.md) | partly fixed |
+|  | [In a move's new store, another spelling of a key set off no action](respelled-key-set-off-no-action.md) | fixed |
 |  | [No command led on if the old server was lost while contract waited](old-server-lost-during-contract.md) | fixed |
 |  | [On a full cluster, an alias that could not leave a layout kept it from being dropped](stranded-alias-barred-a-drop.md) | fixed |
 |  | [One controller of a new cluster never became ready](founding-never-ready.md) | open |
+|  | [RESET ALL removed what a move had noted of a wrapped transaction](reset-all-unwraps.md) | fixed |
 |  | [Some forms of an alias's filter hid the fields that it reads](alias-filter-forms-unread.md) | fixed |
 |  | [Some searches through a router met the witnesses](search-meets-witnesses.md) | partly fixed |
 |  | [Storing only a write's change broke four things](storing-only-the-change-broke-four-things.md) | fixed |
+|  | [The checker took a write that awaited its undoing for one that was kept](refused-write-was-stored.md) | fixed |
 |  | [The end of a move dropped the last copy of writes, if the surviving store had just been restored](move-end-drops-last-copy.md) | fixed |
 |  | [The lock of an index build was free for a moment](build-lock-free-for-a-moment.md) | fixed |
 |  | [The triggers that stand in for a move's keys and checks did other things than those](stand-ins-unlike-their-rules.md) | fixed |
-|  | [The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection](wrapper-refused-what-the-driver-takes.md) | fixed |
+|  | [The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection](wrapper-refused-what-the-driver-takes.md) | partly fixed |
 |  | [The wrapper took the end of a function's body for a commit](wrapper-refused-an-atomic-body.md) | fixed |
+|  | [The wrapper's replay of a session's user reset its role](wrapper-replay-lost-the-role.md) | fixed |
 |  | [Threads that shared a wrapped connection lost writes](wrapper-shared-by-threads.md) | fixed |
 |  | [Three more ways in which restored controllers lost an amendment](restore-forgets-more-amendments.md) | fixed |
 |  | [Three steps wait until an operator has removed a cause](steps-that-never-end.md) | open |

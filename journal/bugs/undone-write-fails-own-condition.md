@@ -1,5 +1,5 @@
 # A conditional write that met a lock in the old store got 412
-Status: open. Row: new. Checks: `write-undone-fails-own-condition`
+Status: open. Row: new. Checks: `write-undone-fails-own-condition` `core-lock-gives-false-412`
 
 ## Who found it
 A developer (a model), while tracing [a violation in torture](refused-write-was-stored.md).

@@ -1,5 +1,5 @@
 # The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection
-Status: fixed. Row: new. Checks: none
+Status: partly fixed. Row: new. Checks: `wrapper-set-transaction-refused`
 
 ## Who found it
 An independent tester (a model) of the clients.
@@ -24,3 +24,5 @@ One more round trip for a lone statement on a read-only connection, and three fo
 
 ## What failed on the way
 Left: `DEFERRABLE` is still refused after any other statement, such as `SET LOCAL`, beside other SQL in one text, and once the driver has been unwrapped.
+
+The tester of the clients (a model) later had a first `SET TRANSACTION READ WRITE`, in a session that is read-only by default, and `SET LOCAL transaction_isolation` refused with 25001. The begin statement has run a query by then. That was not attempted.
