@@ -101,6 +101,22 @@ class RecordFormsTest {
     }
 
     @Test
+    void soDoesOneWhoseColumnWasThenAlteredInVain() throws SQLException {
+        try (Rig rig = days()) {
+            Version before = rig.get("1").version();
+
+            rig.database.alter("DROP TABLE every_day");
+            follow(rig, Rig.PATIENT);
+            rig.database.alter(
+                    "ANALYZE loaded; ALTER TABLE loaded RENAME TO every_day; ALTER TABLE days ATTACH PARTITION every_day DEFAULT");
+            rig.database.alter("BEGIN; ALTER TABLE every_day ALTER n SET STATISTICS 5; ROLLBACK");
+            follow(rig, Rig.PATIENT);
+
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(before);
+        }
+    }
+
+    @Test
     void aPartitionThatIsMadeAsOneLeavesThemThoughItHasRows() throws SQLException {
         try (Rig rig = days()) {
             Version before = rig.get("1").version();

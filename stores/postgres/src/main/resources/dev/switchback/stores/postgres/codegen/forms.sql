@@ -39,9 +39,9 @@ CREATE VIEW ${code}.altered_forms AS
     WHEN now.form IS NULL THEN was.form[1]::oid IS DISTINCT FROM to_regclass(${rootName})::oid
     WHEN was.form IS NOT NULL THEN true
     -- A partition that was made as one has had our row trigger from its first moment. Its columns were written just before it joined,
-    -- whereas ATTACH writes them all again in the very command that joins it.
+    -- whereas ATTACH writes them all again in the very command that joins it. An update that is rolled back overwrites cmin.
     WHEN EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute a ON attrelid = inhrelid AND attnum > 0 AND NOT attisdropped
-                 WHERE inhrelid = id AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint) THEN false
+                 WHERE inhrelid = id AND a.xmin = i.xmin AND a.xmax = 0 AND a.cmin::text::bigint < i.cmin::text::bigint) THEN false
     WHEN EXISTS (SELECT FROM ${state}.forms f WHERE (f.kind, f.id, f.home) = ('table', now.form[1]::oid, ${formsHome}))
       THEN pg_relation_filenode(id) IS NULL OR pg_relation_size(id) > 0 END) IS TRUE AS changes_records
   FROM (SELECT * FROM now WHERE form <> '{}') now FULL JOIN (SELECT * FROM ${state}.forms WHERE id <> 0) was USING (kind, id)
