@@ -91,6 +91,22 @@ microseconds say less than the ratios. Where the ranges overlap, three runs do n
 This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with the figures in docs/benchmarks.md. Keys are drawn evenly and requests
 go one at a time. It does not measure a hot record, a rejected write, a batch, wrapped SQL, a bulk statement, an index, or a move that merges shards, and several fixes cost most there.
 
+### At the end of the round
+
+The same command with `--seed 5209`, and 8086860a as "after". All six runs passed.
+
+| Request | Ratio before | Ratio after | Change |
+|---|---|---|---|
+| `routed_write` | 2.76, 2.65, 2.68 | 3.21, 3.06, 3.08 | +15% |
+| `sql_write` | 2.02, 2.14, 2.09 | 2.23, 2.19, 2.28 | +7% |
+| `routed_read` | 2.29, 2.20, 2.34 | 2.43, 2.43, 2.45 | +6% |
+| `mirrored_write` | 5.37, 5.41, 5.15 | 6.41, 6.23, 6.96 | +20% |
+| `sql_mirrored_write` | 5.24, 4.94, 4.91 | 6.58, 6.35, 7.11 | +33% |
+| `cut_over_write` | 4.92, 5.01, 5.09 | 6.44, 4.95, 5.30 | +6% |
+| `cut_over_read` | 3.14, 3.35, 2.71 | 3.25, 3.54, 3.29 | +5% |
+| `moved_write` | 7.27, 7.41, 7.22 | 8.61, 8.76, 8.27 | +18% |
+| `cut_over_moved_write` | 8.73, 9.38, 9.06 | 12.02, 11.77, 12.09 | +33% |
+
 ### The later fixes
 
 The same command and method, from ca330954 to 4c5495ae. All six runs passed, on a quiet host. No request is dearer beyond the spread of its runs.

@@ -223,7 +223,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [No command led on if the old server was lost while contract waited](old-server-lost-during-contract.md) | fixed |
 |  | [On a full cluster, an alias that could not leave a layout kept it from being dropped](stranded-alias-barred-a-drop.md) | fixed |
 |  | [One controller of a new cluster never became ready](founding-never-ready.md) | open |
-|  | [RESET ALL removed what a move had noted of a wrapped transaction](reset-all-unwraps.md) | fixed |
+|  | [RESET ALL removed what a move had noted of a wrapped transaction](reset-all-unwraps.md) | partly fixed |
 |  | [Some forms of an alias's filter hid the fields that it reads](alias-filter-forms-unread.md) | fixed |
 |  | [Some searches through a router met the witnesses](search-meets-witnesses.md) | partly fixed |
 |  | [Storing only a write's change broke four things](storing-only-the-change-broke-four-things.md) | fixed |

@@ -23,3 +23,7 @@ A table that is made empty and attached in one transaction now gives the shard a
 
 ## What failed on the way
 The first mend distrusted a new partition if another had left since the last look. That missed an exchange with a look in between, and a further table's partition that came with none leaving. It is gone.
+
+## A regression
+The fix's tester (a model) rolled an `ALTER` back just after the `ATTACH`, and an earlier ETag won again (`version-stands-still-after-rolled-back-alter`). A row's `cmin` shares its field with `cmax`, so that update had overwritten it.
+A column now counts only while its `xmax` is 0 (`RecordFormsTest.soDoesOneWhoseColumnWasThenAlteredInVain`).

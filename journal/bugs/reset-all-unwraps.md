@@ -1,5 +1,5 @@
 # RESET ALL removed what a move had noted of a wrapped transaction
-Status: fixed. Row: none, found in this round. Checks: `wrapper-reset-all-unwraps`
+Status: partly fixed. Row: none, found in this round. Checks: `wrapper-reset-all-unwraps` `wrapper-reset-all-after-rollback-to`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.
@@ -19,3 +19,6 @@ writes and resets, the store finds writes that its settings do not know, and ref
 
 ## Cost
 Two more round trips for each `RESET ALL`, and one more setting for each wrapped transaction in a move.
+
+## What is left
+The fix's tester (a model) found that after an error the one text `ROLLBACK TO a; RESET ALL` now gets `25P02`, since the settings are read first. That refusal does less harm than the bug, so the fix stays.
