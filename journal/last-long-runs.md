@@ -34,6 +34,17 @@ Earlier, 21 fresh seeds between 9900 and 10001 were clean at bb839dcb. Seed 9761
 At 8086860a, 179 of the 183 passed in one run. The other four are open bugs: `admitted-plain-sql-lost`, `admitted-unfenced-write-gives-way`, `control-restart-with-one-dead` and `user-adopted-drop-type`.
 One condition in forms.sql changed afterwards.
 
+## The independent check of the promises
+
+Eight runs from seed 95442392, at 5d57f80b, beside the fleet scenarios, at a load average of up to 350. No node was cut off, for lack of `nft` or `ip`. **Two runs passed, and six did not.** P1, P4 and P5 held in all, and the sequences of restores passed.
+
+| Seed | Broken |
+|---|---|
+| 95442395, a split | P2, P3, D2, D36: [one wrapped read found no row](bugs/wrapped-read-found-no-row.md). |
+| 95442394 and 95442397, indexes | D31, and in the second D14: work had not resumed 90 s after a restore. Not traced. |
+| 95442396, a move | D14: a rollback was twice refused with `old_store_unreachable`. Not traced. |
+| 95442393 and 95442398, moves | D48: `rollback --all` left `switchbackkept_employees`, where [rows with no other copy](../docs/kept-rows.md) are kept. |
+
 ## A new user's path
 
 At 8ff4ad2c a tester (a model) ran the demo in a fresh clone, the three tutorials word for word, and the demo from the archive, on 4 cores beside another fleet. All ended well, and the promises held.

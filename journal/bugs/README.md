@@ -185,6 +185,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A value that a function failed on, with an unlisted code, suspended an index](one-error-code-stopped-an-index.md) | fixed |
 |  | [A wrapped connection for one placement value can read another link's unsettled write](wrapped-read-of-another-link.md) | open |
 |  | [A wrapped connection that lost its session went on with an earlier tenant](wrapper-restores-earlier-setting.md) | fixed |
+|  | [A wrapped read in a split found no row for a record that existed](wrapped-read-found-no-row.md) | open |
 |  | [A wrapped reader that had a transaction id did not wait for the standby](reader-with-an-id-not-confirmed.md) | fixed |
 |  | [A wrapped statement lacked the holdability that had just been set](wrapper-holdability.md) | fixed |
 |  | [A wrapped transaction committed a value that it had computed from an undone write](write-built-on-an-undone-read.md) | fixed |

@@ -1,0 +1,17 @@
+# A wrapped read in a split found no row for a record that existed
+Status: open. Row: none, found in this round. Checks: none
+
+## Who found it
+The independent check of the promises, seed 95442395, at 5d57f80b, on a machine with a load average of up to 350.
+
+## How it showed
+One of 169,509 reads, by wrapped SQL, found no row for a key that had been written 40 s before. Later reads had the same value again. That breaks P2, P3, D2 and D36.
+
+## Cause
+Not traced.
+
+## Fix
+None.
+
+## Test
+None.
