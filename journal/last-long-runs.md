@@ -41,9 +41,12 @@ Eight runs from seed 95442392, at 5d57f80b, beside the fleet scenarios, at a loa
 | Seed | Broken |
 |---|---|
 | 95442395, a split | P2, P3, D2, D36: [one wrapped read found no row](bugs/wrapped-read-found-no-row.md). |
-| 95442394 and 95442397, indexes | D31, and in the second D14: work had not resumed 90 s after a restore. Not traced. |
-| 95442396, a move | D14: a rollback was twice refused with `old_store_unreachable`. Not traced. |
+| 95442394 and 95442397, indexes | D31, and in the second D14: work had not resumed 90 s after a restore. Both had caught up after about 65 s, so it was probably the load. |
+| 95442396, a move | D14: a rollback was twice refused with `old_store_unreachable`. It was a detach while the old store was dead, and was accepted once that was back. |
 | 95442393 and 95442398, moves | D48: `rollback --all` left `switchbackkept_employees`, where [rows with no other copy](../docs/kept-rows.md) are kept. |
+
+A tester (a model) who wrote none of the fixes judged these, and dealt each of the faults that they leave out, once. A hung leader or controller, a leader's clock that is ahead, a store that is dumped and restored, and
+connections that are silently forgotten all passed. An old store that comes back empty stalled (D31), and agents or routers that restart with no controller served nothing (D30). Both are known issues.
 
 ## A new user's path
 
