@@ -24,3 +24,5 @@ A marked write that meets a lock in the old store holds up its link for as long 
 ## What is left
 The wrapped write under a deferred trigger (`record-undone-write-keeps-outbox`). The wrapper would have to fire such triggers before its last statement, which runs as our role and so may not. That was not tried.
 A trigger's `pg_notify` is heard for a write that is then undone (`record-undone-write-notifies`). PostgreSQL shows neither a lock nor a count for a pending notification, so the transaction cannot tell.
+The fix's tester (a model) saw two things in one run on a very busy machine, and confirmed neither. Two batches got 503 beside 18 lone writers. And beside rejected writes, 38 that got 200 had two or three
+of the trigger's rows, perhaps because an undoing fires the trigger with the earlier values.
