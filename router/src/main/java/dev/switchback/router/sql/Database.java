@@ -1,0 +1,31 @@
+package dev.switchback.router.sql;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a database name leads to: one link of a dataset, in whichever store has the authority. */
+public interface Database {
+    String dataset();
+
+    /**
+     * The store to try now. It is a hint, and the store's gate decides. A session asks when it logs in, when its gate has
+     * gone, and when the routes change.
+     *
+     * @throws SqlRefusal if the name no longer leads anywhere
+     */
+    Destination destination();
+
+    /**
+     * That store was closed, or could not be reached. The result completes once {@link #destination} is worth asking
+     * again, and within about 20 ms in any case.
+     */
+    CompletableFuture<?> foundClosed(Destination tried);
+
+    /** Whether the routes have given that store up, as a detach does. Its sessions are cut, since it may hang. */
+    boolean hasAbandoned(Destination store);
+
+    /** Reads the row that {@link Destination#enterSql} gave. Null if the store is not open to this name. */
+    @Nullable
+    Entry entered(Destination store, List<@Nullable String> row);
+}

@@ -1,0 +1,24 @@
+package dev.switchback.router.sql;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A shard's database, as the port logs in to it with the client's own role and password.
+ *
+ * @param name for messages, such as {@code main-2}
+ * @param enterSql one statement, run outside any transaction, that gives one row of text columns, or none if the store is closed
+ * @param typeNames the qualified name of each of the user's types, by its OID in this database
+ */
+public record Destination(String name, Server server, String enterSql, Map<Integer, String> typeNames) {
+    /**
+     * A session keeps its connection for as long as this stays equal.
+     *
+     * @param hosts tried in order, until one takes writes
+     * @param sslMode as libpq's {@code sslmode}
+     * @param rootCertificate a PEM file on the router's machine, or empty for Java's own authorities
+     */
+    public record Server(List<Host> hosts, String database, String sslMode, String rootCertificate) {}
+
+    public record Host(String name, int port) {}
+}

@@ -1,0 +1,73 @@
+package dev.switchback.router.sql;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store's {@code enter} said. It holds for as long as the gate keeps its name.
+ *
+ * <p>Each call tries for as long as is useful, and always completes. A future that fails with {@link SqlRefusal} gives the
+ * client that error. Any other failure means that the outcome is unknown.
+ *
+ * <p>The statements run in the client's session, under its role, search path and encoding. Their results are read in binary
+ * form, so a column is {@code boolean}, {@code bytea}, or {@code text} in ASCII.
+ */
+public interface Entry {
+    enum Mode {
+        /** There is no move. A commit is settled only if the server says that it wrote, as it does under an index. */
+        ALONE,
+        /** The old store has the authority. It commits first, and the write is then settled. */
+        OLD,
+        /** The new store has the authority. It commits only once the old one has. */
+        NEW
+    }
+
+    Mode mode();
+
+    /** The view that each transaction locks first, qualified and quoted. */
+    String gate();
+
+    /**
+     * After a commit for which the server raised {@code SB001}. Completes once every copy has it.
+     *
+     * @param notes the message of each such notice
+     */
+    CompletableFuture<?> settle(List<String> notes);
+
+    /**
+     * In {@link Mode#OLD}: gives one boolean, false if nothing that the session has read so far can be unsettled. It runs after
+     * the client's query, in its transaction or just after it, and must never fail or wait.
+     */
+    String unsettledSql();
+
+    /** In {@link Mode#OLD}: completes once all that had committed before this call has settled, or the new store is down. */
+    CompletableFuture<?> settleReads();
+
+    /** In {@link Mode#NEW}: whether the old store was still the new one's mirror at some moment after this call. */
+    CompletableFuture<Boolean> vouch();
+
+    /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */
+    String sealSql();
+
+    /** Null if the transaction has nothing to land, and may simply commit. */
+    @Nullable
+    Sealed sealed(List<byte @Nullable []> row);
+
+    /** A transaction of the new store's that waits for the old store's word. */
+    interface Sealed {
+        /** The name under which it must be prepared before it lands, or null if it is held open. */
+        @Nullable
+        String prepareAs();
+
+        /** Sent once. Empty if the old store has committed it, and otherwise why it never will. Failure is silence. */
+        CompletableFuture<Optional<SqlRefusal>> land();
+
+        /** After silence: the old store's decision, which is "no" for good if it had made none. */
+        CompletableFuture<Optional<SqlRefusal>> decide();
+
+        /** After a "no", and before the rollback of a held one: frees its slot. */
+        String unsealSql();
+    }
+}
