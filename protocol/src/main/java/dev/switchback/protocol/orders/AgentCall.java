@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record AgentCall(String name, String url, List<String> near, long revision, int release) {
     /** Raise it with each release that changes what an agent stores on a shard, since earlier agents cannot work there then. */
-    public static final int RELEASE = 4;
+    public static final int RELEASE = 5;
 
     /** The first that carries out suspensions. It does not name itself, but is the first whose reports hold only what has changed. */
     public static final int THIRD_RELEASE = 3;

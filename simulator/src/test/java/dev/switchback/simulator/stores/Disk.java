@@ -15,7 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** What a server in memory stores: the user's tables, and those of state.sql and move_state.sql. */
+/** What a server in memory stores: the user's tables, and those of the shard's and the move's schemas. */
 final class Disk {
     static final Version UNWRITTEN = new Version(Epoch.NONE, 0);
 

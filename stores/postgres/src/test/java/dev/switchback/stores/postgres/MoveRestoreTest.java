@@ -237,7 +237,8 @@ class MoveRestoreTest {
         rig.start().fill();
 
         // An earlier release's disk, whose triggers note no write.
-        rig.restore(with.writtenAtOnce(NAMES.fill("DROP TABLE ${state}.unfenced")));
+        rig.restore(
+                with.writtenAtOnce(NAMES.fill("DROP TABLE ${state}.unfenced; UPDATE ${state}.state SET format = 1")));
 
         assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs")))
                 .containsExactly("9");

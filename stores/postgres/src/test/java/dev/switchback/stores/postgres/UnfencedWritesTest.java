@@ -22,7 +22,8 @@ class UnfencedWritesTest {
             "SELECT concat(label, ':', jsonb_path_query_first(rows, 'strict $.**.tries')) FROM ${state}.repairs WHERE rows ? 'displaced_from' ORDER BY label");
 
     /** An earlier release's triggers leave nothing but the versions. */
-    private static final String UNNOTED = NAMES.fill(";DROP TABLE ${state}.unfenced");
+    private static final String UNNOTED =
+            NAMES.fill(";DROP TABLE ${state}.unfenced; UPDATE ${state}.state SET format = 1");
 
     private MoveRig rig;
     private Database.Backup backup;

@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -210,6 +211,10 @@ public record Blueprint(
     /** Creates the code schema and its functions. It locks none of the user's tables. */
     public void createFunctions(Session session) {
         SearchPath.guard(session);
+        StoredSchema.ofShard(keys.names()).upgrade(session, keys.scope());
+        if (move != null) {
+            StoredSchema.ofMove(keys.names()).upgrade(session, keys.scope());
+        }
         LayoutCode layouts = new LayoutCode(this);
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(

@@ -32,9 +32,6 @@ public record Installed(
         boolean attached,
         boolean admitted,
         boolean moving) {
-    /** The version of state.sql, and of the JSON in it. */
-    public static final int FORMAT = 1;
-
     public static Optional<Installed> read(Session session, Names names) {
         if (!exists(session, names)) {
             return Optional.empty();
@@ -51,7 +48,7 @@ public record Installed(
     }
 
     static void requireKnownFormat(Session session, Names names) {
-        requireFormat(session, names.state(), "state", FORMAT);
+        StoredSchema.ofShard(names).format(session);
     }
 
     public static void requireFormat(Session session, String schema, String table, int known) {

@@ -28,9 +28,6 @@ public record Move(
         MoveDesign design,
         @Nullable Amendment amendment) {
 
-    /** The version of move_state.sql. */
-    public static final int FORMAT = 1;
-
     public static Move of(DatasetOrders orders, int link, boolean isOld) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Link ends = orders.slicing().link(link);

@@ -27,7 +27,7 @@ public record Moving(
         if (!session.hasSchema(names.move())) {
             return Optional.empty();
         }
-        Installed.requireFormat(session, names.move(), "move", Move.FORMAT);
+        StoredSchema.ofMove(names).format(session);
         return Optional.of(session.records("SELECT * FROM " + names.move() + ".move", Moving.class)
                 .getFirst());
     }

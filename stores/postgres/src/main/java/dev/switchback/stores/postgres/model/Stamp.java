@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
     /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     public static final Stamp FRESH = new Stamp(FORMAT, 0, false, false);
 

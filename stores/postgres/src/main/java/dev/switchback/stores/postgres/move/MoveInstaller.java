@@ -25,6 +25,7 @@ import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.MoveEnding;
@@ -251,12 +252,12 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         session.execute(keys.scope()
                 .with("links", Sql.list(move.ownLinks(), String::valueOf))
                 .with("buckets", move.links().bucketsPerShard())
-                .render("move/move_state"));
+                .render("schema/move_1"));
         session.texts(
                 keys.scope()
                         .fill(
                                 "INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
-                Move.FORMAT,
+                StoredSchema.FIRST_FORMAT,
                 move.isOld(),
                 move.layout().id().value(),
                 move.design().structures(),

@@ -18,6 +18,7 @@ import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.EarlierRun;
 import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
@@ -175,7 +176,7 @@ record MoveLooker(Site site, Move move, int link) {
         Stored stored = session.records(
                         names.scope().render("shard/looks#of_a_move"), Stored.class, names.move() + ".displaced")
                 .getFirst();
-        Installed.requireFormat("the schema " + names.move(), stored.format(), Move.FORMAT, Move.FORMAT);
+        StoredSchema.ofMove(names).requireKnown(stored.format());
         return new Held(stored.boot(), Optional.of(Json.read(stored.moving(), Moving.class)), stored.keepsDisplaced());
     }
 

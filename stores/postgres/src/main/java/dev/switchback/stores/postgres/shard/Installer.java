@@ -31,6 +31,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -192,10 +193,10 @@ public final class Installer {
 
     public static String createState(Keys keys, LayoutId layout) {
         return keys.scope()
-                .with("format", Installed.FORMAT)
+                .with("format", StoredSchema.FIRST_FORMAT)
                 .with("layout", layout)
                 .with("buckets", keys.slicing().bucketsPerShard())
-                .render("shard/state");
+                .render("schema/shard_1");
     }
 
     private void release(Installed installed) {

@@ -6,9 +6,9 @@ import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -56,7 +56,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
         }
         Scope scope = names.scope().with("looks", Sql.literal(names.state() + ".looks"));
         Due due = due(session, names, present.home());
-        Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
+        StoredSchema.ofShard(names).requireKnown(due.format());
         if (due.restored()) {
             session.execute(scope.fill("SELECT ${code}.notice_restore()"));
         }

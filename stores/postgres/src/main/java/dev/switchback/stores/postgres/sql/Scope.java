@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Values for the placeholders of the .sql resources. A template is a whole file, {@code shard/state}, or the part after a
+ * Values for the placeholders of the .sql resources. A template is a whole file, {@code schema/shard_1}, or the part after a
  * {@code -- name:} line, {@code codegen/layout#load}. Values are not searched for further placeholders.
  */
 public final class Scope {

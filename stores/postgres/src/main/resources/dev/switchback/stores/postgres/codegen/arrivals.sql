@@ -2,14 +2,6 @@
 -- layout they have one copy, and the table arrivals lists their partition.
 
 -- name: table
--- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
-CREATE TABLE IF NOT EXISTS ${state}.arrivals (
-  partition regclass PRIMARY KEY,
-  seen_with text NOT NULL,              -- its row trigger, which is another once it has been attached again
-  seen_at timestamptz NOT NULL,
-  pending boolean NOT NULL,
-  carried_to text[]);
-
 CREATE VIEW ${code}.record_keys(relation, columns) AS VALUES ${recordKeys};
 
 -- The search path that has the operators which compare those columns.

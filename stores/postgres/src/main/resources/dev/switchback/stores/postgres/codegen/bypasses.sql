@@ -2,15 +2,6 @@
 -- such writes, so a repair must not take the other layout for right.
 
 -- name: table
--- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
-CREATE TABLE IF NOT EXISTS ${state}.trigger_marks (
-  relation text PRIMARY KEY,
-  mark text,                            -- of our triggers on it, as we last left them
-  bypassed boolean NOT NULL);           -- someone had changed them before that
-
--- The same for the copies of those triggers on its partitions. Each has its own row, since partitions come and go.
-CREATE TABLE IF NOT EXISTS ${state}.partition_marks (copy oid PRIMARY KEY, relation text NOT NULL, mark text NOT NULL);
-
 CREATE VIEW ${code}.bypassed AS
   SELECT relation FROM ${state}.trigger_marks m WHERE bypassed OR mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation))
     OR EXISTS (SELECT FROM ${state}.partition_marks p WHERE p.relation = m.relation AND p.mark <> (SELECT xmin::text FROM pg_trigger WHERE oid = p.copy));

@@ -4,14 +4,6 @@
 -- These statements are routine, and some wait for no writer. So the shard goes on serving, and asks only when the wait will be short.
 
 -- name: functions
--- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
-CREATE TABLE IF NOT EXISTS ${state}.forms (
-  kind text,            -- type, table (a partitioned one), partition, field names, field types, or owed
-  id oid,               -- 0 for the last three
-  form text[] NOT NULL,
-  home oid,             -- in the rows of a restored dump it is not this table, and id means nothing
-  PRIMARY KEY (kind, id));
-
 CREATE VIEW ${code}.altered_forms AS
   WITH RECURSIVE tree(top, id, joined_by) AS (
     SELECT to_regclass(name)::oid, to_regclass(name)::oid, NULL::text FROM unnest(${watched}) name

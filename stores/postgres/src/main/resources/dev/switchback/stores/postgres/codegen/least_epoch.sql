@@ -3,18 +3,6 @@
 -- with an earlier one. This is only for a dataset with one layout: a migration refuses the first two.
 
 -- name: functions
--- These are stored, but are made here so that a shard of an earlier release gets them with its next functions.
-DO $switchback$ BEGIN
-  IF to_regclass(${stateName} || '.least_epoch') IS NULL THEN
-    CREATE TABLE ${state}.least_epoch (only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row), epoch bigint NOT NULL);
-    INSERT INTO ${state}.least_epoch (epoch) VALUES (0);
-    -- A row for each such statement that has yet to get its epoch.
-    CREATE TABLE ${state}.overhauls (id text PRIMARY KEY DEFAULT gen_random_uuid()::text);
-    -- As the last look found them. In the rows of a restored dump, home is not this table, and the rest means nothing.
-    CREATE TABLE ${state}.columns (relation text, name text, place text, altered_by text, files text, home oid, definition text, lazy boolean, PRIMARY KEY (relation, name));
-  END IF;
-END $switchback$;
-
 -- VACUUM FULL gives a table other files, and SET DEFAULT alters a column. Only a rewrite of the column does both. It waits for no lock.
 -- But any rewrite alters a lazy column, whose default has yet to be stored in the rows. A retype would have made that default anew.
 CREATE VIEW ${code}.altered_columns AS

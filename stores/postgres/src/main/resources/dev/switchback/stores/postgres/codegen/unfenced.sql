@@ -2,16 +2,6 @@
 -- then those writes must be told from the disk's stale content. So they are noted, until the shard is admitted.
 
 -- name: table
--- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
--- Each row says what the record was before the first such write, and in which run of the server the last one was made.
--- Where existed is null, no trigger saw the write, and there may have been none.
-DO $switchback$ BEGIN
-  IF to_regclass(${stateName} || '.unfenced') IS NULL THEN
-    CREATE TABLE ${state}.unfenced (parts text[] PRIMARY KEY, epoch bigint NOT NULL, counter bigint NOT NULL, existed boolean, run timestamptz);
-    PERFORM set_config('switchback.unnoted', 'on', true);
-  END IF;
-END $switchback$;
-
 -- A noted write took the next version under the disk's own epoch, which a write that the disk has lost may have had too. So it gets
 -- the epoch that admits the shard before its note goes. The counter moves too, since that is what sends a record to an index.
 CREATE FUNCTION ${code}.restamp(_parts text[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
@@ -86,9 +76,6 @@ SELECT ${code}.restamp_ahead(ARRAY[${epochs}], ${boot}, ?::text[])::text
 NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND ${state}.is_at_home(token))
 
 -- name: in_a_move
--- The rows of repairs that hold a write which had to give way. They block cutover and contract until they are deleted.
-CREATE TABLE IF NOT EXISTS ${move}.displaced (link integer, repair bigint, PRIMARY KEY (link, repair));
-
 CREATE FUNCTION ${code}.list_unfenced(_link integer, _size integer) RETURNS SETOF text[] LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 BEGIN
   RETURN QUERY SELECT u.parts FROM ${state}.unfenced u, unnest(${code}.keys_of(u.parts)) k WHERE ${linkOfK} = _link ORDER BY u.parts LIMIT _size;

@@ -3,12 +3,6 @@
 -- tells its agent how recent the versions were that it saw. See ConfirmedReads.
 
 -- name: functions
--- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
-CREATE TABLE IF NOT EXISTS ${state}.unconfirmed (
-  id text PRIMARY KEY DEFAULT gen_random_uuid()::text,
-  parts text[],                          -- the keys that it wrote, or null if they are not known
-  since xid);                            -- no version from an earlier transaction is its own; null if any may be
-
 -- Whether a note covers any of these records. Null stands for all of them. Callers ask only where there are synchronous standbys.
 CREATE FUNCTION ${code}.is_unconfirmed(_keys ${code}.key[]) RETURNS boolean LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 #variable_conflict use_column

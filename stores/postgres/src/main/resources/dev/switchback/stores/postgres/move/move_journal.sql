@@ -2,20 +2,6 @@
 -- says that each holds all that the other's journal names up to a place. So two disks with a mark in common can differ only after it.
 
 -- name: functions
--- These are stored, but are made here so that a move which an earlier release began gets them with its next functions.
--- A row is a whole parcel, so that a write pays only a share of it. Each key uses up a place.
-CREATE SEQUENCE IF NOT EXISTS ${move}.places;
-CREATE TABLE IF NOT EXISTS ${move}.journal (link integer, place bigint, keys text NOT NULL, PRIMARY KEY (link, place));
-
--- The last mark under each readmit. A restored disk uses places again, but only under a later readmit.
-CREATE TABLE IF NOT EXISTS ${move}.marks (
-  link integer,
-  readmit bigint,
-  in_old bigint NOT NULL,
-  in_new bigint NOT NULL,
-  whole_after bigint NOT NULL DEFAULT 0, -- this store's journal tells of every change past that place
-  PRIMARY KEY (link, readmit)) WITH (fillfactor = 50);
-
 CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _place bigint;

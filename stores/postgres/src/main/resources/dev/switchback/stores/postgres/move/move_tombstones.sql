@@ -1,11 +1,6 @@
 -- Forgetting deleted records during a move. Up to its horizon a store has every write of both stores, so it needs no tombstone there.
 
 -- name: functions
--- These are stored, but are made here so that a move which an earlier release began gets them with its next functions.
--- The floor is a sequence because a writer must see it whatever its snapshot.
-CREATE SEQUENCE IF NOT EXISTS ${move}.floor;
-CREATE TABLE IF NOT EXISTS ${move}.horizons (slice integer PRIMARY KEY, epoch bigint NOT NULL, counter bigint NOT NULL);
-
 CREATE FUNCTION ${code}.raise_floor(_floor bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.lock_fences(20);

@@ -1,0 +1,62 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/**
+ * A schema whose tables outlast the generated functions. The resources in {@code schema/} define it, format by format.
+ * A new schema is made at the first format and brought up like an old one, so the two cannot differ. The steps run in
+ * the transaction that makes the functions which need them.
+ *
+ * @param formatTable its one row says which format the schema has
+ * @param upgrades the steps to each format after the first
+ */
+public record StoredSchema(String name, String formatTable, List<List<String>> upgrades) {
+    public static final int FIRST_FORMAT = 1;
+
+    private static final List<String> TO_SHARD_2 = List.of(
+            // One step a line, in the order in which they run.
+            "shard_2_gathered");
+
+    private static final List<String> TO_MOVE_2 = List.of(
+            // One step a line, in the order in which they run.
+            "move_2_gathered");
+
+    public static StoredSchema ofShard(Names names) {
+        return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2));
+    }
+
+    public static StoredSchema ofMove(Names names) {
+        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2));
+    }
+
+    public int currentFormat() {
+        return FIRST_FORMAT + upgrades.size();
+    }
+
+    /** Fails on a format from a later release. */
+    public int format(Session session) {
+        long format = session.number("SELECT format FROM " + name + "." + formatTable);
+        requireKnown(format);
+        return (int) format;
+    }
+
+    public void requireKnown(long format) {
+        Installed.requireFormat("the schema " + name, format, FIRST_FORMAT, currentFormat());
+    }
+
+    /** Traffic goes on until the transaction's last statements, so a step must lock no table that it uses. */
+    public void upgrade(Session session, Scope scope) {
+        List<String> steps = upgrades.stream()
+                .skip(format(session) - FIRST_FORMAT)
+                .flatMap(List::stream)
+                .toList();
+        if (!steps.isEmpty()) {
+            session.execute(Sql.lines(steps, step -> scope.render("schema/" + step)) + "\nUPDATE " + name + "."
+                    + formatTable + " SET format = " + currentFormat());
+        }
+    }
+}
