@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** The programs of the release that operators upgrade from, built from the project's history. */
 final class LastRelease {
-    static final String COMMIT = "06b7e546";
+    static final String COMMIT = "5869502b";
 
     private static final Path JARS = Path.of("target", "release-" + COMMIT).toAbsolutePath();
 

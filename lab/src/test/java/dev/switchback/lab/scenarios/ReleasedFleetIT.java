@@ -50,7 +50,7 @@ class ReleasedFleetIT {
 
     /** One after the other, since they have the same ports. */
     @ParameterizedTest
-    @CsvSource({"bf7bdb2, 2", "06b7e546, 3"})
+    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4"})
     @Execution(ExecutionMode.SAME_THREAD)
     void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
         try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + ".zip"));
