@@ -125,6 +125,12 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** The URL of a copy that has this name and number. */
+    String copyAs(String copy, int oid) throws SQLException {
+        whileClosed("CREATE DATABASE %s TEMPLATE %s OWNER %s OID %d".formatted(copy, name, server.owner(), oid));
+        return url().replace("/" + name, "/" + copy);
+    }
+
     /** Has a copy take its name. The result gives the name back to this very database, with no restart. */
     Backup setAside() throws SQLException {
         String aside = "aside_" + COUNT.incrementAndGet();

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Place;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -79,5 +82,28 @@ class PlaceTest {
                 .isInstanceOfSatisfying(
                         StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.UNREACHABLE))
                 .hasMessageContaining(words);
+    }
+
+    /** Servers made from one image have the same databases under the same numbers, and may start in the same microsecond. */
+    @Test
+    void twoServersThatSayTheSameOfThemselvesAreTwoShards() throws SQLException {
+        try (Database one = Database.elsewhere();
+                Database other = Database.elsewhere();
+                PostgresDriver driver = new PostgresDriver()) {
+            DatasetSpec plain = Fixtures.dataset(TABLES);
+            DatasetSpec placed = new DatasetSpec(
+                    plain.name(), plain.store(), plain.tables(), new Placement("id", Placement.Rule.MODULO, List.of()));
+            List<String> urls = new ArrayList<>();
+            for (Database database : List.of(one, other)) {
+                database.alterAsSuperuser("""
+                        ALTER FUNCTION pg_postmaster_start_time() RENAME TO real_start_time;
+                        CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz RETURN timestamptz 'epoch'""");
+                database.alter(SCHEMA);
+                urls.add(database.copyAs("image", 99_999));
+            }
+            assertThat(driver.inspect(new Inspection.OfDataset(new StoreSpec("main", urls), placed))
+                            .shards())
+                    .isEqualTo(2);
+        }
     }
 }

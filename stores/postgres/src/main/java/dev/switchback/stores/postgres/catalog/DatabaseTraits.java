@@ -4,15 +4,13 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 
 /**
- * What must suit, or differ, between the databases of a move.
+ * What must suit between the databases of a move.
  *
- * @param identity equal only for two connections to one database
  * @param collation the default one
  * @param ordering differs if that collation sorts ordinary text in another way, whatever its name and version
  * @param release the server's major version
  */
-public record DatabaseTraits(
-        String identity, String encoding, String collation, String collationVersion, String ordering, int release) {
+public record DatabaseTraits(String encoding, String collation, String collationVersion, String ordering, int release) {
     public static DatabaseTraits read(Session session) {
         return session.records(new Scope().render("plan/survey#database"), DatabaseTraits.class)
                 .getFirst();

@@ -11,6 +11,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.LeastEpoch;
@@ -80,6 +81,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
             DatasetCheck.requireFitServer(session);
             return shard;
         });
+        SameDatabase.refuse(inspector, store, target);
         Refusals refusals = new Refusals();
         Names names = Names.of(plan.dataset());
         List<Surroundings> inOld = Surroundings.ofEveryShard(inspector, store, names, settingsOf(origin));

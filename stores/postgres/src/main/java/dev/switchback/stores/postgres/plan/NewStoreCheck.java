@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -49,6 +50,7 @@ public final class NewStoreCheck {
             compare(
                     Surroundings.ofEveryShard(inspector, request.store(), names, settings()),
                     Surroundings.ofEveryShard(inspector, request.move().store(), names, settings()));
+            SameDatabase.refuse(inspector, request.store(), request.move().store());
         } catch (ProblemException e) {
             if (!e.problem().code().equals("store_unreachable")) {
                 throw e;
@@ -58,6 +60,9 @@ public final class NewStoreCheck {
 
     /** Before a link gives a new shard its tables. The other old shards are asked only if the link's own is unlike it. */
     public void ofLink(int oldShard, int newShard) {
+        SameDatabase.refuse(List.of(
+                SameDatabase.Shard.of(inspector, request.store(), oldShard),
+                SameDatabase.Shard.of(inspector, request.move().store(), newShard)));
         List<Surroundings> next = List.of(read(request.move().store(), newShard));
         try {
             compare(List.of(read(request.store(), oldShard)), next);

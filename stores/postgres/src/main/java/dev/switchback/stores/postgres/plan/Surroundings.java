@@ -9,9 +9,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.stores.postgres.sql.Sql;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What a shard's database gives to the tables in it. That does not move with them, so a move compares it. */
 record Surroundings(DatabaseTraits database, ReadSettings.Held settings) {
@@ -37,19 +35,9 @@ record Surroundings(DatabaseTraits database, ReadSettings.Held settings) {
     /** {@code keys} are those that sort by the database's default collation. */
     static void compareDatabases(
             List<Surroundings> inOld, List<Surroundings> inNew, List<String> keys, Refusals refusals, Remarks remarks) {
-        Map<String, String> seen = new HashMap<>();
-        inOld.forEach(
-                shard -> seen.put(shard.database().identity(), shard.settings().shard()));
         for (Surroundings shard : inNew) {
             String name = shard.settings().shard();
             DatabaseTraits next = shard.database();
-            String twin = seen.putIfAbsent(next.identity(), name);
-            if (twin != null) {
-                refusals.add(
-                        "same_database",
-                        name + " is the same database as " + twin,
-                        "give each new shard a database of its own");
-            }
             inOld.stream()
                     .map(Surroundings::database)
                     .filter(old -> !old.encoding().equals(next.encoding())

@@ -10,13 +10,13 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
@@ -188,20 +188,11 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         return ProblemException.refused("bad_placement", message, next);
     }
 
-    /** Two spellings of one host, or two names at a pooler, look like two shards until they are asked. */
     public static void requireDistinctShards(Inspector inspector, StoreSpec store) {
-        List<String> databases = inspector.onEveryShard(store, (session, _) -> {
+        inspector.onEveryShard(store, (session, shard) -> {
             requireFitServer(session);
-            return DatabaseTraits.read(session).identity();
+            return shard;
         });
-        for (int shard = 0; shard < databases.size(); shard++) {
-            int first = databases.indexOf(databases.get(shard));
-            if (first < shard) {
-                throw ProblemException.refused(
-                        "same_database",
-                        store.shardName(shard) + " is the same database as " + store.shardName(first),
-                        "give each shard the address of its own");
-            }
-        }
+        SameDatabase.refuse(inspector, store);
     }
 }

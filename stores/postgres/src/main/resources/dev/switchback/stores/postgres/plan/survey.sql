@@ -1,9 +1,8 @@
 -- What the planning of a move asks of both stores, apart from definitions.
 
 -- name: database
--- A copy of a server has its system identifier, but not its start time. The column that holds an ICU locale has had two names.
-SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), d.oid, d.datname) AS identity,
-       pg_encoding_to_char(d.encoding) AS encoding,
+-- The column that holds an ICU locale has had two names.
+SELECT pg_encoding_to_char(d.encoding) AS encoding,
        CASE d.datlocprovider
          WHEN 'c' THEN regexp_replace(regexp_replace(d.datcollate, '^POSIX$', 'C'), 'utf-?8', 'UTF-8', 'i')
          WHEN 'b' THEN j ->> 'datlocale'
