@@ -139,7 +139,7 @@ final class Announcer {
 
     private Optional<Due> nextBlocker(Announced done) {
         Observer.Picture picture = observer.latest();
-        if (picture == null || !picture.inTouch()) {
+        if (!picture.inTouch()) {
             return Optional.empty();
         }
         goneSince.keySet().retainAll(done.blockers());

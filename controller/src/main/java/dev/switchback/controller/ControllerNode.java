@@ -4,7 +4,6 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -106,7 +105,8 @@ public final class ControllerNode implements AutoCloseable {
         tasks.execute(membership::run);
         tasks.execute(new PartitionKeeper(seat, replica, operators::command)::run);
         MigrationGauges gauges = new MigrationGauges(server.metrics());
-        tasks.execute(() -> observer.run(List.of(timelines::add, gauges::update)));
+        tasks.execute(() -> observer.run(timelines::add));
+        tasks.execute(() -> observer.show(gauges::update));
         if (webhook != null) {
             tasks.execute(new Announcer(webhook, seat, replica, quorum, observer, server.metrics())::run);
         }

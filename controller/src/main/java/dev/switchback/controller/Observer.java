@@ -9,6 +9,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationDetail;
+import dev.switchback.protocol.operator.MigrationStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +38,7 @@ final class Observer {
     private final Membership membership;
     private final RouterCalls routerCalls;
     private Map<Raised, Integer> looksInARow = Map.of();
-    private volatile @Nullable Picture latest;
+    private final Pictures pictures = new Pictures(System::nanoTime);
 
     /**
      * One look.
@@ -51,7 +51,7 @@ final class Observer {
     record Picture(
             Instant at,
             boolean inTouch,
-            ClusterStatus cluster,
+            List<Blocker> troubles,
             List<MigrationDetail> details,
             Map<Raised, Blocker> present,
             Map<Raised, Blocker> lasting) {}
@@ -64,10 +64,8 @@ final class Observer {
         this.routerCalls = routerCalls;
     }
 
-    /** Null before the first look. */
-    @Nullable
     Picture latest() {
-        return latest;
+        return pictures.latest();
     }
 
     /** It asks the other controllers which routers they have heard from. */
@@ -80,13 +78,24 @@ final class Observer {
     }
 
     /** Runs until interrupted. */
-    void run(List<Consumer<Picture>> readers) {
+    void run(Consumer<Picture> reader) {
+        everySecond(() -> {
+            Picture picture = look();
+            pictures.add(picture);
+            reader.accept(picture);
+        });
+    }
+
+    /** Runs until interrupted. It goes on while looks fail or hang, and then shows how old the last one is. */
+    void show(Consumer<Picture> reader) {
+        everySecond(() -> reader.accept(latest()));
+    }
+
+    private static void everySecond(Runnable step) {
         try {
             while (true) {
                 try {
-                    Picture picture = look();
-                    readers.forEach(reader -> reader.accept(picture));
-                    latest = picture;
+                    step.run();
                 } catch (RuntimeException bug) {
                     LOG.error("could not look at the state", bug);
                 }
@@ -102,23 +111,34 @@ final class Observer {
         State state = replica.state();
         ClusterStatus cluster = cluster(state);
         Instant now = quorum.now();
-        List<MigrationDetail> details = Stream.concat(cluster.migrations().stream(), cluster.indexes().stream())
+        List<MigrationStatus> watched = Stream.concat(cluster.migrations().stream(), cluster.indexes().stream())
                 .filter(status -> state.datasetOf(status.name()).isPresent()
                         || status.busy()
                         || !status.blockers().isEmpty())
-                .map(new Details(state, progress, now)::of)
                 .toList();
+
         Map<Raised, Blocker> present = new LinkedHashMap<>();
         add(present, CLUSTER, cluster.troubles());
         cluster.datasets().forEach(dataset -> add(present, dataset.name(), dataset.blockers()));
-        details.forEach(detail -> add(present, detail.status().name(), detail.attention()));
-
+        List<MigrationDetail> details = new ArrayList<>();
+        for (MigrationStatus status : watched) {
+            try {
+                details.add(new Details(state, progress, now).of(status));
+                add(present, status.name(), details.getLast().attention());
+            } catch (RuntimeException bug) {
+                LOG.error("could not look at {}", status.name(), bug);
+                add(
+                        present,
+                        status.name(),
+                        List.of(Pictures.notObserved("its alarms and metrics cannot be worked out")));
+            }
+        }
         Map<Raised, Integer> counts = new HashMap<>();
         present.keySet().forEach(raised -> counts.put(raised, looksInARow.getOrDefault(raised, 0) + 1));
         looksInARow = counts;
         Map<Raised, Blocker> lasting = new LinkedHashMap<>(present);
         lasting.keySet().removeIf(raised -> counts.getOrDefault(raised, 0) < LOOKS_TO_LAST);
-        return new Picture(now, inTouch, cluster, details, present, lasting);
+        return new Picture(now, inTouch, cluster.troubles(), details, present, lasting);
     }
 
     private static void add(Map<Raised, Blocker> found, String subject, List<Blocker> blockers) {

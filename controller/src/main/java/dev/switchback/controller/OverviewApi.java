@@ -46,17 +46,14 @@ record OverviewApi(
         State state = replica.state();
         Instant now = quorum.now();
         Observer.Picture picture = observer.latest();
-        ClusterStatus cluster = new Statuses(state, progress, now)
-                .cluster(quorum.leader())
-                .withTroubles(picture == null ? List.of() : picture.cluster().troubles());
+        ClusterStatus cluster =
+                new Statuses(state, progress, now).cluster(quorum.leader()).withTroubles(picture.troubles());
         Map<String, List<Blocker>> attention = new TreeMap<>();
-        if (picture != null) {
-            picture.lasting()
-                    .forEach((raised, blocker) -> attention
-                            .computeIfAbsent(raised.subject(), _ -> new ArrayList<>())
-                            .add(blocker));
-            attention.remove(Observer.CLUSTER);
-        }
+        picture.lasting()
+                .forEach((raised, blocker) -> attention
+                        .computeIfAbsent(raised.subject(), _ -> new ArrayList<>())
+                        .add(blocker));
+        attention.remove(Observer.CLUSTER);
         MigrationDetail detail = Stream.concat(cluster.migrations().stream(), cluster.indexes().stream())
                 .filter(status -> status.name().equals(name))
                 .findFirst()

@@ -3,7 +3,6 @@ package dev.switchback.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.Overview.Sample;
 import java.time.Instant;
@@ -12,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TimelinesTest {
-    private static final ClusterStatus CLUSTER = Json.read("{}", ClusterStatus.class);
 
     private final Timelines timelines = new Timelines();
 
@@ -33,7 +31,8 @@ class TimelinesTest {
     }
 
     private void look(long second, List<MigrationDetail> details) {
-        timelines.add(new Observer.Picture(Instant.ofEpochSecond(second), true, CLUSTER, details, Map.of(), Map.of()));
+        timelines.add(
+                new Observer.Picture(Instant.ofEpochSecond(second), true, List.of(), details, Map.of(), Map.of()));
     }
 
     /** One shard has had no writes, and one is silent. */

@@ -76,7 +76,7 @@ final class IndexSuspensions {
                         .map(_ -> Blocker.of(
                                 "not_verified",
                                 "it was suspended, and has yet to be verified again",
-                                Gates.waitOrResume(subject.migration()))))
+                                index.migration() == null ? Gates.WAIT : Gates.waitOrResume(index.running()))))
                 .stream()
                 .toList();
     }

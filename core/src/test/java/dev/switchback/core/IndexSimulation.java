@@ -95,6 +95,7 @@ final class IndexSimulation {
                 reached.add(Branch.TABLES_STAYED_APPROVED);
             }
         }
+        Invariants.checkShown(rules);
         if (!world.exists()) {
             ordersSeen.clear();
             world.fence = null;

@@ -14,6 +14,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.WhenDown;
@@ -43,6 +44,17 @@ class IndexSuspensionsTest {
         assertThat(world.status(INDEX).blockers()).isEmpty();
         assertThat(Views.orders(world.rules.state).datasets()).isEqualTo(tables);
         assertThat(world.orders().epoch()).isEqualTo(ofOrders);
+    }
+
+    @Test
+    void anIndexWithNoRebuildIsShownWhileItIsVerifiedAfterItsReturn() {
+        IndexScenario world = IndexScenario.serving();
+        lose(world, world.newest());
+        mend(world.run(new Command.Pause(INDEX)));
+
+        MigrationDetail detail =
+                new Details(world.rules.state, world.rules.progress(), world.rules.now).of(world.status(INDEX));
+        assertThat(detail.shards()).hasSize(3);
     }
 
     @Test

@@ -8,11 +8,13 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
+import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What must hold across every step of a simulation. */
 final class Invariants {
@@ -102,5 +104,13 @@ final class Invariants {
         return state.datasets().containsKey(DATASET)
                 ? state.dataset(DATASET).epoch()
                 : state.releasedEpochs().get(DATASET);
+    }
+
+    /** The console, the metrics and the alarms rest on these, in whatever state. */
+    static void checkShown(Scenario scenario) {
+        ClusterStatus cluster = scenario.statuses().cluster(null);
+        Details details = new Details(scenario.state, scenario.progress(), scenario.now);
+        assertThat(Stream.concat(cluster.migrations().stream(), cluster.indexes().stream()))
+                .allSatisfy(status -> assertThat(details.of(status).status()).isEqualTo(status));
     }
 }
