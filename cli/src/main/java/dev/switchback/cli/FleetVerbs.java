@@ -115,6 +115,12 @@ final class FleetVerbs {
             rows(table, "controller", fleet.controllers());
             rows(table, "agent", fleet.agents());
             rows(table, "router", fleet.routers());
+            rows(
+                    table,
+                    "sql",
+                    fleet.sql().stream()
+                            .map(port -> "postgresql://" + port + "/DATASET")
+                            .toList());
             return table + "\nconsole: " + fleet.controllers().getFirst() + "/console/\ntoken file: "
                     + fleet.tokenFile() + "\nnext: switchback --dir " + dir() + " adopt FILE";
         }

@@ -10,6 +10,7 @@ import dev.switchback.router.RouterNode;
 import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,13 +160,24 @@ final class NodeVerbs {
 
     @CommandLine.Command(name = "router", description = "Run one router.")
     static final class Router extends NodeVerb {
+        @Option(
+                names = "--sql-listen",
+                paramLabel = "HOST:PORT",
+                description = "Where it takes PostgreSQL connections. Beyond loopback it needs TLS.")
+        private @Nullable String sqlListen;
+
         Router() {
             super("router", 7410);
         }
 
         @Override
         AutoCloseable start(NodeConfig config) throws Exception {
-            return RouterNode.start(config);
+            if (sqlListen == null) {
+                return RouterNode.start(config, null);
+            }
+            URI address = root().nodeUrl(sqlListen);
+            TlsOptions.requireFit(this, config.tls(), "--sql-listen", address);
+            return RouterNode.start(config, new InetSocketAddress(address.getHost(), address.getPort()));
         }
     }
 

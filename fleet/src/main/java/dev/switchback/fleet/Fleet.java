@@ -84,7 +84,17 @@ public final class Fleet {
 
     private static FleetInfo restart(Folder folder) throws IOException, InterruptedException {
         FleetFile fleet = folder.read();
-        return start(folder, fleet, PostgresInstall.ofMajor(fleet.postgresMajor()));
+        List<Member> withoutSql = fleet.members().stream()
+                .filter(member -> member.lacksSqlPort()
+                        && Daemon.alive(folder, member.name()).isEmpty())
+                .toList();
+        try (Ports ports = new Ports()) {
+            if (!withoutSql.isEmpty()) {
+                fleet = fleet.withSqlPorts(withoutSql, ports::next);
+                folder.write(fleet);
+            }
+            return start(folder, fleet, PostgresInstall.ofMajor(fleet.postgresMajor()));
+        }
     }
 
     private static FleetInfo start(Folder folder, FleetFile fleet, PostgresInstall install)
@@ -100,6 +110,7 @@ public final class Fleet {
                 fleet.httpUrls(Role.OPENSEARCH).stream().findFirst().orElse(null),
                 fleet.httpUrls(Role.OPENSEARCH),
                 fleet.httpUrls(Role.ROUTER),
+                fleet.sqlAddresses(),
                 fleet.httpUrls(Role.CONTROLLER),
                 fleet.httpUrls(Role.AGENT),
                 folder.token().toString(),

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,27 @@ record FleetFile(
         return withRole(role).stream().map(Member::httpUrl).toList();
     }
 
+    List<String> sqlAddresses() {
+        return withRole(Role.ROUTER).stream()
+                .filter(router -> !router.lacksSqlPort())
+                .map(Member::secondAddress)
+                .toList();
+    }
+
+    /** Each of these routers gets a port that no member has, running or not. */
+    FleetFile withSqlPorts(List<Member> routers, IntSupplier ports) {
+        List<Integer> taken =
+                members.stream().flatMap(member -> member.ports().stream()).toList();
+        PrimitiveIterator.OfInt free =
+                IntStream.generate(ports).filter(port -> !taken.contains(port)).iterator();
+        List<Member> completed = members.stream()
+                .map(member -> routers.contains(member)
+                        ? new Member(member.name(), member.role(), List.of(member.port(), free.nextInt()))
+                        : member)
+                .toList();
+        return new FleetFile(format, spec, postgresMajor, token, ownerPassword, superuserPassword, completed);
+    }
+
     /** Each store's libpq URLs. {@code userInfo} is {@code user} or {@code user:password}. */
     Map<String, List<String>> storeUrls(String userInfo) {
         Map<String, List<String>> stores = new LinkedHashMap<>();
@@ -72,7 +94,7 @@ record FleetFile(
     private static void add(List<Member> members, String prefix, Role role, int count, IntSupplier ports) {
         for (int i = 0; i < count; i++) {
             List<Integer> own = IntStream.generate(ports)
-                    .limit(role == Role.CONTROLLER ? 2 : 1)
+                    .limit(role == Role.CONTROLLER || role == Role.ROUTER ? 2 : 1)
                     .boxed()
                     .toList();
             members.add(new Member(prefix + "-" + i, role, own));

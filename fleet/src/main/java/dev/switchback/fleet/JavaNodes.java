@@ -46,6 +46,9 @@ final class JavaNodes implements Launcher {
         if (node.role() == Role.CONTROLLER) {
             words.addAll(List.of("--data", folder.data(node.name()).toString(), "--peers", raftPeers()));
         }
+        if (node.role() == Role.ROUTER && !node.lacksSqlPort()) {
+            words.addAll(List.of("--sql-listen", node.secondAddress()));
+        }
         if (node.role() == Role.AGENT && !shardsNear(node).isEmpty()) {
             words.addAll(List.of("--near", shardsNear(node)));
         }
@@ -112,7 +115,7 @@ final class JavaNodes implements Launcher {
 
     private String raftPeers() {
         return fleet.withRole(Role.CONTROLLER).stream()
-                .map(controller -> controller.name() + "=" + controller.peerAddress())
+                .map(controller -> controller.name() + "=" + controller.secondAddress())
                 .collect(Collectors.joining(","));
     }
 

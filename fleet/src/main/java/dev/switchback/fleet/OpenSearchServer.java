@@ -102,7 +102,7 @@ final class OpenSearchServer implements Launcher {
         }
         return List.of(
                 "-Ediscovery.seed_hosts="
-                        + nodes.stream().map(Member::peerAddress).collect(Collectors.joining(",")),
+                        + nodes.stream().map(Member::secondAddress).collect(Collectors.joining(",")),
                 "-Ecluster.initial_cluster_manager_nodes="
                         + nodes.stream().map(Member::name).collect(Collectors.joining(",")));
     }

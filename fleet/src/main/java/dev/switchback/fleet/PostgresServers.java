@@ -143,6 +143,7 @@ final class PostgresServers implements Launcher {
                 listen_addresses = '%s'
                 unix_socket_directories = ''
                 max_connections = 200
+                max_prepared_transactions = 200
                 shared_buffers = %sMB
                 maintenance_work_mem = %sMB
                 max_wal_size = %sMB

@@ -51,6 +51,9 @@ public final class Main {
             reply(exchange, new CommandReply(true, "done", Epoch.NONE));
         });
         note(events, "started " + name + (words.contains("--near") ? " near " + option.apply("--near") : ""));
+        if (words.contains("--sql-listen")) {
+            note(events, name + " takes SQL at " + option.apply("--sql-listen"));
+        }
         server.start();
     }
 

@@ -125,6 +125,26 @@ class FleetTest {
     }
 
     @Test
+    void aRouterThatWasMadeWithoutASqlPortGetsOneAtItsNextStart() throws Exception {
+        FleetInfo first = Fleet.up(dir, SMALL);
+        assertThat(events()).contains("router-0 takes SQL at " + first.sql().getFirst());
+        assertThat(query(first.stores().get("main").getFirst(), "SHOW max_prepared_transactions"))
+                .isEqualTo("200");
+        Path file = dir.resolve("fleet.json");
+        Files.writeString(
+                file,
+                Files.readString(file).replace(", " + first.sql().getFirst().split(":", 2)[1], ""));
+        assertThat(Fleet.up(dir).sql()).isEmpty();
+        Fleet.down(dir);
+
+        FleetInfo second = Fleet.up(dir);
+
+        assertThat(second.routers()).isEqualTo(first.routers());
+        assertThat(events()).contains("router-0 takes SQL at " + second.sql().getFirst());
+        assertThat(Fleet.info(dir).sql()).isEqualTo(second.sql());
+    }
+
+    @Test
     void upMakesAnEmptyServerInPlaceOfOneThatWasDestroyed() throws Exception {
         FleetInfo first = Fleet.up(dir, new FleetSpec(1, 1, 2, Map.of("leave", 1)));
         String shard = first.stores().get("leave").getFirst();

@@ -8,8 +8,10 @@ import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import io.micrometer.core.instrument.Gauge;
 import io.vertx.core.http.HttpServerRequest;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A running router. It listens at once, and answers 503 until it is on the roll. */
 public final class RouterNode implements AutoCloseable {
@@ -32,11 +34,12 @@ public final class RouterNode implements AutoCloseable {
         this.drainPatience = drainPatience;
     }
 
-    public static RouterNode start(NodeConfig config) {
-        return start(config, Limits.DEFAULT);
+    /** @param sqlListen where it takes PostgreSQL connections, if it does */
+    public static RouterNode start(NodeConfig config, @Nullable InetSocketAddress sqlListen) {
+        return start(config, sqlListen, Limits.DEFAULT);
     }
 
-    static RouterNode start(NodeConfig config, Limits limits) {
+    static RouterNode start(NodeConfig config, @Nullable InetSocketAddress sqlListen, Limits limits) {
         Routes routes = new Routes();
         Roll roll = new Roll(config, routes);
         Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());

@@ -88,7 +88,7 @@ abstract class RouterFixture {
             url = URI.create("http://127.0.0.1:" + free.getLocalPort());
         }
         List<URI> controllers = List.of(URI.create(controller.url()), URI.create(otherController.url()));
-        router = RouterNode.start(new NodeConfig("router-0", url, controllers, FakeServer.TOKEN), limits);
+        router = RouterNode.start(new NodeConfig("router-0", url, controllers, FakeServer.TOKEN), null, limits);
     }
 
     void start(Limits limits) throws IOException {

@@ -164,6 +164,7 @@ public final class Machines implements AutoCloseable {
                 fleet.search(),
                 fleet.searchNodes(),
                 relayed(fleet.routers(), caller),
+                relayed(fleet.sql(), caller),
                 relayed(fleet.controllers(), caller),
                 fleet.agents(),
                 fleet.tokenFile(),

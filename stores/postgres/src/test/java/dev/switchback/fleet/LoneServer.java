@@ -23,8 +23,7 @@ public record LoneServer(
             ProcessBuilder command = servers.command(member)
                     .redirectErrorStream(true)
                     .redirectOutput(folder.log(member.name()).toFile());
-            command.command()
-                    .addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical", "-c", "max_prepared_transactions=2"));
+            command.command().addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical"));
             // With a fleet's limit, the store's tests leave 8 GB of log on the disk.
             command.command().addAll(List.of("-c", "max_wal_size=1GB"));
             Process process = command.start();

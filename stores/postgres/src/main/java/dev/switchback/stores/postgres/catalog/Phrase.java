@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.catalog;
 
+import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +57,10 @@ public record Phrase(List<Term> terms) {
                 .toList();
     }
 
-    private static Phrase nested(Iterator<MatchResult> lexemes, boolean isInside) {
+    private static Phrase nested(Iterator<Lexeme> lexemes, boolean isInside) {
         List<Term> terms = new ArrayList<>();
         while (lexemes.hasNext()) {
-            String lexeme = lexemes.next().group();
+            String lexeme = lexemes.next().text();
             if (isInside && lexeme.equals(")")) {
                 break;
             }

@@ -1,15 +1,18 @@
 package dev.switchback.stores.postgres.catalog;
 
+import dev.switchback.protocol.sql.SqlLexer;
+import dev.switchback.protocol.sql.SqlLexer.Kind;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,16 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads SQL word by word, for what the catalog does not record. It errs towards finding a name. */
 public final class SqlText {
     private static final String NAME = "(?:\"[^\"]*+\")++|[\\p{L}_][\\p{L}\\p{N}_$]*+";
-    private static final String LITERAL = "\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|(?:'[^']*+')++";
-    private static final Pattern TOKEN = Pattern.compile(
-            "--[^\\n]*+|/\\*.*?\\*/|(?<literal>%s)|(?:(?<schema>%s)\\s*+\\.\\s*+)?(?<name>%2$s)(?<call>\\s*+\\()?"
-                    .formatted(LITERAL, NAME),
-            Pattern.DOTALL);
-    private static final Pattern LEXEME = Pattern.compile(
-            "--[^\\n\\r]*+|/\\*|%s|%s|(?<tag>\\$[\\p{L}\\p{N}_]*+\\$).*?\\k<tag>|\\S".formatted(LITERAL, NAME),
-            Pattern.DOTALL);
-    private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
-    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"|'[^']*+'");
     private static final Pattern COMPUTED_STATEMENT =
             Pattern.compile("(?i)\\bexecute\\s++(?!'(?:[^']++|'')*+'\\s*+(?:;|using\\b|into\\b|loop\\b))");
     private static final Pattern TRIGGER_CALL = Pattern.compile("(?s) EXECUTE FUNCTION [^(]++\\((.*)\\)");
@@ -43,6 +36,21 @@ public final class SqlText {
     /** A name as the catalog would spell it. It is {@code called} if a parenthesis follows. */
     public record Mention(@Nullable String schema, String name, boolean called) {}
 
+    /** A word, a string or a sign, and where it is in the text. */
+    public record Lexeme(Kind kind, int start, int end, String text) {
+        boolean isName() {
+            return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
+        }
+    }
+
+    /** A string, or a name together with its schema. */
+    private record Term(Lexeme first, Lexeme last, String before, String after) {
+        Mention mention(boolean called) {
+            return new Mention(
+                    first.equals(last) ? null : Table.spelled(first.text()), Table.spelled(last.text()), called);
+        }
+    }
+
     private SqlText() {}
 
     /** Comments never count. Strings count where they name a sequence, or the text could run them. */
@@ -50,22 +58,66 @@ public final class SqlText {
         boolean runsText = RUNS_TEXT.matcher(sql).find();
         Set<Mention> mentions = new LinkedHashSet<>();
         String previous = "";
-        for (Matcher token = TOKEN.matcher(sql); token.find(); ) {
-            String literal = token.group("literal");
-            if (literal != null && (runsText || SEQUENCE_FUNCTIONS.contains(previous))) {
+        for (Term term : terms(sql)) {
+            if (term.first().isName()) {
+                Mention mention = term.mention(term.after().equals("("));
+                previous = mention.name();
+                mentions.add(mention);
+                if (mention.schema() != null) {
+                    // It may be a table, as in employees.id%TYPE.
+                    mentions.add(new Mention(null, mention.schema(), false));
+                }
+            } else if (runsText || SEQUENCE_FUNCTIONS.contains(previous)) {
+                String literal = term.first().text();
                 mentions.addAll(mentions(literal.substring(literal.indexOf('\'') + 1, literal.length() - 1)
                         .replace("''", "'")));
-            } else if (token.group("name") != null) {
-                String schema = token.group("schema") == null ? null : Table.spelled(token.group("schema"));
-                previous = Table.spelled(token.group("name"));
-                mentions.add(new Mention(schema, previous, token.group("call") != null));
-                if (schema != null) {
-                    // It may be a table, as in employees.id%TYPE.
-                    mentions.add(new Mention(null, schema, false));
-                }
             }
         }
         return mentions;
+    }
+
+    private static List<Term> terms(String sql) {
+        List<Lexeme> code = new ArrayList<>();
+        addCode(sql, 0, sql.length(), code);
+        List<Term> terms = new ArrayList<>();
+        for (int first = 0; first < code.size(); ) {
+            Lexeme lexeme = code.get(first);
+            boolean hasSchema = lexeme.isName()
+                    && first + 2 < code.size()
+                    && code.get(first + 1).text().equals(".")
+                    && code.get(first + 2).isName();
+            int last = hasSchema ? first + 2 : first;
+            if (lexeme.isName() || lexeme.kind() == Kind.STRING) {
+                terms.add(new Term(lexeme, code.get(last), textAt(code, first - 1), textAt(code, last + 1)));
+            }
+            first = last + 1;
+        }
+        return terms;
+    }
+
+    private static String textAt(List<Lexeme> code, int place) {
+        return place >= 0 && place < code.size() ? code.get(place).text() : "";
+    }
+
+    /** What is in dollar quotes counts as code, since it is mostly a routine's body. So does a fragment behind a lone quote. */
+    private static void addCode(String sql, int from, int to, List<Lexeme> code) {
+        for (int at = from; at < to; ) {
+            SqlLexer lexer = new SqlLexer(CharBuffer.wrap(sql, at, to));
+            int offset = at;
+            at = to;
+            while (lexer.next()) {
+                int start = offset + lexer.start();
+                int end = offset + lexer.end();
+                if (lexer.kind() == Kind.DOLLAR_STRING) {
+                    int tagLength = sql.indexOf('$', start + 1) + 1 - start;
+                    addCode(sql, start + tagLength, end - tagLength, code);
+                } else if (lexer.kind() == Kind.UNFINISHED) {
+                    at = start + 1;
+                } else {
+                    code.add(new Lexeme(lexer.kind(), start, end, lexer.text()));
+                }
+            }
+        }
     }
 
     /** Whether a function's body runs a statement that is more than one string. */
@@ -89,46 +141,28 @@ public final class SqlText {
     }
 
     /** The words, strings and signs of each statement that has any, without comments and semicolons. */
-    public static List<List<MatchResult>> statements(String sql) {
-        List<List<MatchResult>> statements = new ArrayList<>();
-        Matcher lexeme = LEXEME.matcher(sql);
+    public static List<List<Lexeme>> statements(String sql) {
+        List<List<Lexeme>> statements = new ArrayList<>();
         boolean isFirst = true;
-        for (int at = 0; lexeme.find(at); ) {
-            boolean opensComment = lexeme.group().equals("/*");
-            at = opensComment ? endOfComment(sql, lexeme.start()) : lexeme.end();
-            if (lexeme.group().equals(";")) {
-                isFirst = true;
-            } else if (!opensComment && !lexeme.group().startsWith("--")) {
+        for (SqlLexer lexer = new SqlLexer(sql); lexer.next(); isFirst = lexer.is(';')) {
+            if (!lexer.is(';')) {
                 if (isFirst) {
                     statements.add(new ArrayList<>());
                 }
-                statements.getLast().add(lexeme.toMatchResult());
-                isFirst = false;
+                statements.getLast().add(new Lexeme(lexer.kind(), lexer.start(), lexer.end(), lexer.text()));
             }
         }
         return statements;
     }
 
     /** These lexemes, with one space wherever the text has white space or a comment between two. */
-    public static String joined(List<MatchResult> lexemes) {
+    public static String joined(List<Lexeme> lexemes) {
         StringBuilder text = new StringBuilder();
         for (int i = 0; i < lexemes.size(); i++) {
             text.append(i > 0 && lexemes.get(i - 1).end() < lexemes.get(i).start() ? " " : "")
-                    .append(lexemes.get(i).group());
+                    .append(lexemes.get(i).text());
         }
         return text.toString();
-    }
-
-    /** Such comments nest. */
-    private static int endOfComment(String sql, int start) {
-        Matcher edge = COMMENT_EDGE.matcher(sql).region(start, sql.length());
-        for (int depth = 0; edge.find(); ) {
-            depth += edge.group().equals("/*") ? 1 : -1;
-            if (depth == 0) {
-                return edge.end();
-            }
-        }
-        return sql.length();
     }
 
     /** The names, without their schemas, of what the statements create. */
@@ -149,37 +183,40 @@ public final class SqlText {
         Map<Mention, String> replacements = new HashMap<>();
         names.forEach(
                 (name, other) -> replacements.put(mentions(name).iterator().next(), other));
-        return TOKEN.matcher(sql).replaceAll(token -> {
-            String other = token.group("schema") == null
-                    ? null
-                    : replacements.get(new Mention(
-                            Table.spelled(token.group("schema")), Table.spelled(token.group("name")), false));
-            return Matcher.quoteReplacement(
-                    other == null ? token.group() : other + Objects.requireNonNullElse(token.group("call"), ""));
-        });
+        return rewritten(sql, term -> term.first().equals(term.last()) ? null : replacements.get(term.mention(false)));
     }
 
     /** Rewrites the name after each REFERENCES. Strings and comments stay as they are. */
     public static String withParents(String sql, UnaryOperator<String> rewrite) {
-        StringBuilder rewritten = new StringBuilder();
-        Matcher token = TOKEN.matcher(sql);
-        for (boolean isParent = false; token.find(); isParent = token.group().equalsIgnoreCase("REFERENCES")) {
-            if (isParent && token.group("name") != null) {
-                String parent = rewrite.apply(sql.substring(token.start(), token.end("name")));
-                token.appendReplacement(
-                        rewritten,
-                        Matcher.quoteReplacement(parent + Objects.requireNonNullElse(token.group("call"), "")));
+        return rewritten(
+                sql,
+                term -> term.first().isName() && term.before().equalsIgnoreCase("REFERENCES")
+                        ? rewrite.apply(
+                                sql.substring(term.first().start(), term.last().end()))
+                        : null);
+    }
+
+    private static String rewritten(String sql, Function<Term, @Nullable String> replacement) {
+        StringBuilder text = new StringBuilder();
+        int copied = 0;
+        for (Term term : terms(sql)) {
+            String other = replacement.apply(term);
+            if (other != null) {
+                text.append(sql, copied, term.first().start()).append(other);
+                copied = term.last().end();
             }
         }
-        return token.appendTail(rewritten).toString();
+        return text.append(sql, copied, sql.length()).toString();
     }
 
     /** A statement that the server wrote, with each quoted part blanked, so that a search finds only keywords. */
     public static String keywordsOnly(String sql) {
-        return QUOTED.matcher(sql).replaceAll(SqlText::blank);
-    }
-
-    private static String blank(MatchResult quoted) {
-        return "_".repeat(quoted.group().length());
+        char[] text = sql.toCharArray();
+        for (SqlLexer lexer = new SqlLexer(sql); lexer.next(); ) {
+            if (lexer.kind() == Kind.STRING || lexer.kind() == Kind.QUOTED_NAME) {
+                Arrays.fill(text, lexer.start(), lexer.end(), '_');
+            }
+        }
+        return new String(text);
     }
 }

@@ -98,7 +98,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
     private static String[] tablesIn(String body) {
         return SqlText.statements(body).stream()
                 .map(lexemes -> SqlText.joined(lexemes.stream()
-                        .filter(each -> !each.group().endsWith("'"))
+                        .filter(each -> !each.text().endsWith("'"))
                         .toList()))
                 .flatMap(statement -> TABLE.matcher(statement).results())
                 .map(table -> table.group("name"))

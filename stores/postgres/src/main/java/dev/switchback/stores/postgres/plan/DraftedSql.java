@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.MatchResult;
 
 /**
  * The statements that a plan is drafted from. They only ever run on empty twins, so each must be of a kind whose whole effect
@@ -46,12 +46,12 @@ record DraftedSql(List<Words> statements) {
             "ADD GENERATED");
 
     /** A statement, or a part of one. */
-    record Words(List<MatchResult> all) {
+    record Words(List<Lexeme> all) {
         boolean startsWith(String keywords) {
             List<String> wanted = List.of(keywords.toLowerCase(Locale.ROOT).split(" ", -1));
             return all.size() >= wanted.size()
                     && all.subList(0, wanted.size()).stream()
-                            .map(word -> word.group().toLowerCase(Locale.ROOT))
+                            .map(word -> word.text().toLowerCase(Locale.ROOT))
                             .toList()
                             .equals(wanted);
         }
@@ -75,7 +75,7 @@ record DraftedSql(List<Words> statements) {
             int start = 0;
             int depth = 0;
             for (int i = 0; i < all.size(); i++) {
-                String word = all.get(i).group();
+                String word = all.get(i).text();
                 depth += word.equals("(") || word.equals("[") ? 1 : word.equals(")") || word.equals("]") ? -1 : 0;
                 if (depth == 0 && word.equalsIgnoreCase(separator)) {
                     parts.add(new Words(all.subList(start, i)));
@@ -87,7 +87,7 @@ record DraftedSql(List<Words> statements) {
         }
 
         List<String> spelled() {
-            return all.stream().map(word -> Table.spelled(word.group())).toList();
+            return all.stream().map(word -> Table.spelled(word.text())).toList();
         }
 
         String first() {

@@ -50,7 +50,7 @@ record OverwrittenTraits(Session session, String create) {
     private boolean says(Pattern words, String verbs, Replacement replacement) {
         String name = Table.require(session, replacement.table()).shortName();
         return SqlText.statements(create).stream()
-                .filter(lexemes -> lexemes.getFirst().group().matches("(?i)" + verbs))
+                .filter(lexemes -> lexemes.getFirst().text().matches("(?i)" + verbs))
                 .map(SqlText::joined)
                 .map(statement ->
                         statement.matches("(?is)ALTER\\b.*") ? statement : withCalled(statement, new HashSet<>()))
@@ -79,7 +79,7 @@ record OverwrittenTraits(Session session, String create) {
         String grants = Sql.join(
                 "",
                 SqlText.statements(create).stream()
-                        .filter(words -> words.getFirst().group().matches("(?i)GRANT|REVOKE"))
+                        .filter(words -> words.getFirst().text().matches("(?i)GRANT|REVOKE"))
                         .toList(),
                 words -> SqlText.joined(words) + ";");
         if (grants.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Replacement;
@@ -10,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +55,7 @@ record KeptCasts(Session session, Replacement replacement) {
     /** The column's own name, and that of each view's column which has its type and is made from it. */
     private static Set<String> namesInViews(List<Use> uses) {
         Use first = uses.getFirst();
-        List<List<MatchResult>> definitions = uses.stream()
+        List<List<Lexeme>> definitions = uses.stream()
                 .map(Use::definition)
                 .distinct()
                 .flatMap(definition -> SqlText.statements(definition).stream())
@@ -70,11 +70,11 @@ record KeptCasts(Session session, Replacement replacement) {
     }
 
     /** Whether an item of a select list has one of the names in it, and ends with {@code AS alias}. */
-    private static boolean selectsAs(List<MatchResult> lexemes, Set<String> names, String alias) {
+    private static boolean selectsAs(List<Lexeme> lexemes, Set<String> names, String alias) {
         for (int as = 0; as + 1 < lexemes.size(); as++) {
-            if (lexemes.get(as).group().equals("AS") && names(lexemes.get(as + 1), alias)) {
+            if (lexemes.get(as).text().equals("AS") && names(lexemes.get(as + 1), alias)) {
                 for (int at = as - 1, depth = 0; at >= 0 && depth >= 0; at--) {
-                    String lexeme = lexemes.get(at).group();
+                    String lexeme = lexemes.get(at).text();
                     if (names.contains(Table.spelled(lexeme))) {
                         return true;
                     }
@@ -88,15 +88,15 @@ record KeptCasts(Session session, Replacement replacement) {
     }
 
     /** The server prints each cast as {@code (operand)::type}. */
-    private static boolean casts(List<MatchResult> lexemes, Use use, String column) {
+    private static boolean casts(List<Lexeme> lexemes, Use use, String column) {
         Pattern cast = Pattern.compile("::" + Pattern.quote(use.type()) + "(?![\\w\\[])");
         Deque<Integer> opened = new ArrayDeque<>();
         int lastMention = -1;
         for (int i = 0; i < lexemes.size(); i++) {
-            MatchResult lexeme = lexemes.get(i);
-            if (lexeme.group().equals("(")) {
+            Lexeme lexeme = lexemes.get(i);
+            if (lexeme.text().equals("(")) {
                 opened.push(i);
-            } else if (!lexeme.group().equals(")")) {
+            } else if (!lexeme.text().equals(")")) {
                 lastMention = names(lexeme, column) ? i : lastMention;
             } else if (opened.pop() < lastMention
                     && cast.matcher(use.definition())
@@ -108,13 +108,13 @@ record KeptCasts(Session session, Replacement replacement) {
         return false;
     }
 
-    private static boolean isOperand(List<MatchResult> lexemes, String column) {
+    private static boolean isOperand(List<Lexeme> lexemes, String column) {
         for (int i = 1; i + 1 < lexemes.size(); i++) {
-            int before = lexemes.get(i - 1).group().equals(".") ? i - 3 : i - 1;
+            int before = lexemes.get(i - 1).text().equals(".") ? i - 3 : i - 1;
             if (names(lexemes.get(i), column)
                     && Stream.of(before, i + 1)
                             .anyMatch(at -> OPERATOR.matcher(
-                                            lexemes.get(Math.max(at, 0)).group())
+                                            lexemes.get(Math.max(at, 0)).text())
                                     .matches())) {
                 return true;
             }
@@ -122,7 +122,7 @@ record KeptCasts(Session session, Replacement replacement) {
         return false;
     }
 
-    private static boolean names(MatchResult lexeme, String column) {
-        return Table.spelled(lexeme.group()).equals(column);
+    private static boolean names(Lexeme lexeme, String column) {
+        return Table.spelled(lexeme.text()).equals(column);
     }
 }

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.UnseenColumns;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Facts;
@@ -12,7 +13,6 @@ import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,11 +65,11 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
                         names.scope().render("shard/changes#view_of_layout"),
                         layout.id().equals(old.id()) ? "old" : "new")
                 .getFirst();
-        List<MatchResult> lexemes = SqlText.statements(view).getFirst();
-        int last = lexemes.stream().map(MatchResult::group).toList().lastIndexOf(")");
+        List<Lexeme> lexemes = SqlText.statements(view).getFirst();
+        int last = lexemes.stream().map(Lexeme::text).toList().lastIndexOf(")");
         int first = last;
         for (int depth = 1; depth > 0; ) {
-            String lexeme = lexemes.get(--first).group();
+            String lexeme = lexemes.get(--first).text();
             depth += lexeme.equals(")") ? 1 : lexeme.equals("(") ? -1 : 0;
         }
         return view.substring(lexemes.get(first).end(), lexemes.get(last).start());
