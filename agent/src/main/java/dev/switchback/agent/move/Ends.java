@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Both ends of one link. */
-public record Ends(int link, End old, End next) {
+public record Ends(int link, End old, End next, Commit commit, Resolver resolver) {
 
     public static Ends open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
@@ -25,6 +25,8 @@ public record Ends(int link, End old, End next) {
         String newName = Objects.requireNonNull(migration.move()).store().shardName(shards.to());
         Side old = driver.openSide(orders, link, true);
         Side next = driver.openSide(orders, link, false);
+        Resolver resolver = new Resolver(oldName, old, next);
+        Commit commit = new Commit(oldName, old, next, resolver::keepRunning, threads);
         return new Ends(
                 link,
                 new End(
@@ -40,7 +42,9 @@ public record Ends(int link, End old, End next) {
                         next,
                         next.fences(),
                         next.ranges(),
-                        new Courier(next.outbox(), old.outbox(), oldName, true, threads)));
+                        new Courier(next.outbox(), old.outbox(), oldName, true, threads)),
+                commit,
+                resolver);
     }
 
     public List<End> both() {

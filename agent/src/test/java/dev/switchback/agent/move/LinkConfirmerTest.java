@@ -35,7 +35,7 @@ class LinkConfirmerTest {
         SettleRequest request =
                 new SettleRequest("people", LAYOUT, 0, new SqlTicket.Part(0, List.of(new Epoch(1))), 77, false);
 
-        DataReply reply = new LinkConfirmer(new Ends(0, end, null), end, null, false).settle(request);
+        DataReply reply = new LinkConfirmer(new Ends(0, end, null, null, null), end, null, false).settle(request);
         courier.retire();
 
         assertThat(((DataReply.Failed) reply).problem().code())

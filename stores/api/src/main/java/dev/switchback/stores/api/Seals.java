@@ -37,6 +37,9 @@ public interface Seals {
      */
     record InFlight(Epoch admittedAt, List<Epoch> epochs, List<Unfinished> transactions, long rolledForward) {}
 
+    /** The secret that a holder needs to seal, since a parcel shows whole records to whoever has it. */
+    String pass();
+
     /** It waits for no lock that an application or a step may hold. */
     InFlight look();
 

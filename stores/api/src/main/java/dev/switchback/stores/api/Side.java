@@ -21,6 +21,16 @@ public interface Side {
 
     Journal journal();
 
+    /** Of the old store. */
+    default Decisions decisions() {
+        throw StoreException.notReady("this store takes no sealed transactions");
+    }
+
+    /** Of the new store. */
+    default Seals seals() {
+        throw StoreException.notReady("this store seals no transactions");
+    }
+
     /**
      * Empty if the server holds nothing of ours for the dataset or, in the new store, only an earlier move's leftovers.
      *
