@@ -204,15 +204,15 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Runs SQL as the application. The lines after a COPY are its rows. */
+    /** Runs SQL as the application. */
     void write(String sql) throws SQLException {
-        if (!sql.startsWith("COPY")) {
-            execute(application, sql);
-            return;
-        }
+        execute(application, sql);
+    }
+
+    private static void copy(Connection connection, String sql) throws SQLException {
         String[] commandAndRows = sql.split("\n", 2);
         try {
-            application
+            connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyIn(commandAndRows[0], new StringReader(commandAndRows[1]));
@@ -256,7 +256,12 @@ final class Database implements AutoCloseable {
                 WHERE description NOT LIKE '%pg_toast%' ORDER BY 1""");
     }
 
+    /** The lines after a COPY are its rows. */
     static void execute(Connection connection, String sql) throws SQLException {
+        if (sql.startsWith("COPY")) {
+            copy(connection, sql);
+            return;
+        }
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.execute(sql);

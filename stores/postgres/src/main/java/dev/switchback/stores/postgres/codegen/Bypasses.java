@@ -22,24 +22,31 @@ public record Bypasses(Blueprint blueprint) {
     String functions() {
         List<String> parts = new ArrayList<>(List.of(asking(blueprint.scope()).render("codegen/bypasses#functions")));
         for (MappedTable table : blueprint.tables()) {
-            List<String> others = blueprint.old().has(table.name())
-                    ? blueprint.newTables().stream().map(MappedTable::name).toList()
-                    : blueprint.old().tableNames();
             for (Event event : Event.values()) {
-                parts.add(blueprint
-                        .scope()
-                        .with("function", vetting(table, event))
-                        .with("batches", new WrittenKeys(blueprint, table, false).batches(event.transitionTables()))
-                        .with("otherTables", Sql.textArray(others))
-                        .render("codegen/bypasses#vetting"));
+                parts.add(vettingFunction(table, event, false));
+            }
+            if (table.table().partitioned()) {
+                MovedRows.EVENTS.forEach(event -> parts.add(vettingFunction(table, event, true)));
             }
         }
         return String.join("\n", parts);
     }
 
+    private String vettingFunction(MappedTable table, Event event, boolean byRow) {
+        List<String> others = blueprint.old().has(table.name())
+                ? blueprint.newTables().stream().map(MappedTable::name).toList()
+                : blueprint.old().tableNames();
+        return blueprint
+                .scope()
+                .with("function", vetting(table, event, byRow))
+                .with("batches", new WrittenKeys(blueprint, table, byRow).batches(event.transitionTables()))
+                .with("otherTables", Sql.textArray(others))
+                .render("codegen/bypasses#vetting");
+    }
+
     /** The name of a trigger's function. */
-    String vetting(MappedTable table, Event event) {
-        return "vet_" + event.word() + "_" + blueprint.numberOf(table);
+    String vetting(MappedTable table, Event event, boolean byRow) {
+        return (byRow ? "vet_row_" : "vet_") + event.word() + "_" + blueprint.numberOf(table);
     }
 
     /** Adds the statements that go around a routed write of these keys. They need {@code _bypass} and {@code _ignored}. */

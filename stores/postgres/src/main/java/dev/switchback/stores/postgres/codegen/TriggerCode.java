@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills in triggers.sql: the functions, and the triggers that call them. */
 public final class TriggerCode {
-    private static final String STATEMENT = "FOR EACH STATEMENT";
-    private static final String ROW = "FOR EACH ROW";
+    static final String STATEMENT = "FOR EACH STATEMENT";
+    static final String ROW = "FOR EACH ROW";
     private static final String ANY_WRITE = "BEFORE INSERT OR UPDATE OR DELETE";
 
     private final Blueprint blueprint;
@@ -75,6 +75,7 @@ public final class TriggerCode {
         }
         parts.add(new Arrivals(blueprint).functions(layouts));
         parts.add(new Keyless(blueprint).function());
+        parts.add(new MovedRows(blueprint).functions());
         parts.add(Spellings.functions(blueprint));
         parts.add(new Bypasses(blueprint).table());
         if (migration != null) {
@@ -172,21 +173,31 @@ public final class TriggerCode {
 
     private String afterWrites(MappedTable table) {
         String general = WrittenCode.name(blueprint, table, false);
+        String ofRow = WrittenCode.name(blueprint, table, true);
+        MovedRows moved = new MovedRows(blueprint);
         return Sql.join(
                         "",
                         List.of(Event.values()),
                         event -> afterStatement(
                                 table, "switchback_", event, sole.applies() ? sole.functionOf(table, event) : general))
-                + byRow(table, WrittenCode.name(blueprint, table, true) + "()");
+                + byRow(table, ofRow + "()")
+                + moved.following(table)
+                + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
     }
 
     /** Their names sort after those of {@link #afterWrites}. */
     private String vetting(MappedTable table) {
+        String prefix = "switchback_vet_";
+        Bypasses bypasses = new Bypasses(blueprint);
         return Sql.join(
-                "",
-                List.of(Event.values()),
-                event ->
-                        afterStatement(table, "switchback_vet_", event, new Bypasses(blueprint).vetting(table, event)));
+                        "",
+                        List.of(Event.values()),
+                        event -> afterStatement(table, prefix, event, bypasses.vetting(table, event, false)))
+                + Sql.join(
+                        "",
+                        MovedRows.EVENTS,
+                        event -> new MovedRows(blueprint)
+                                .byRow(table, prefix, event, bypasses.vetting(table, event, true)));
     }
 
     private String afterStatement(MappedTable table, String prefix, Event event, String function) {
@@ -235,8 +246,7 @@ public final class TriggerCode {
     }
 
     /** ALWAYS, because session_replication_role = replica would skip it otherwise. */
-    private static String trigger(
-            Scope ofTable, String name, String event, String level, String condition, String function) {
+    static String trigger(Scope ofTable, String name, String event, String level, String condition, String function) {
         Scope filled = ofTable.with("name", Sql.identifier(name))
                 .with("event", event)
                 .with("scope", level)

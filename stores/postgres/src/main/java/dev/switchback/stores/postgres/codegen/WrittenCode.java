@@ -60,7 +60,7 @@ final class WrittenCode {
         } else {
             filled = filled.with(
                     "decide",
-                    scope.with("keyChangeCheck", byRow ? "" : keyChangeCheck(blueprint.droppedTables()))
+                    scope.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
                             .render(TEMPLATES + "new_table"));
         }
         return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");

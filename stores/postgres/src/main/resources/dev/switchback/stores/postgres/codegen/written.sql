@@ -103,7 +103,8 @@ ${statements}
     END IF;
     IF NOT _alone THEN
       _ignored := ${code}.note(_keys, _side);
-      IF _named AND _side IN ('old', 'new') THEN
+      -- A row that leaves its partition may yet turn out to have changed its key.
+      IF _named AND _side IN ('old', 'new') AND NOT starts_with(TG_NAME, 'switchback_moved_') THEN
         _ignored := ${code}.mirror_ahead(_keys, _side);
       END IF;
     END IF;
@@ -189,4 +190,6 @@ ${keyChangeCheck}
       IF EXISTS (SELECT ${identity} FROM ${oldRows} t EXCEPT SELECT ${identity} FROM ${newRows} t) THEN
         PERFORM ${code}.require_no_delete_action(${mirrored});
       END IF;
+    ELSIF TG_NAME = 'switchback_moved_insert' THEN
+      PERFORM ${code}.require_no_delete_action(${mirrored});
     END IF;

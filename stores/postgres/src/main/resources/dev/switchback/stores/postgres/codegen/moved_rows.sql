@@ -1,0 +1,56 @@
+-- Capturing a row that moves to another partition.
+--
+-- The server deletes it from one and inserts it into the other. After an UPDATE the transition tables show it as
+-- updated. After a MERGE they show it as deleted and inserted, to triggers that fire only if the MERGE has those actions
+-- too. So while a statement may update a partitioned table, row triggers capture each row that leaves a partition, and
+-- from then on each that arrives. An upsert deletes nothing, and so pays for none.
+--
+-- The setting ${updating} has an entry for each such statement, the innermost first: its table, its depth among
+-- triggers, and whether a row has left.
+
+-- name: functions
+CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+AS $switchback$
+DECLARE
+  _entries text := concat(current_setting(${updating}, true));
+  _table oid := pg_partition_root(TG_RELID);
+  _depth integer := pg_trigger_depth();
+BEGIN
+  IF TG_WHEN = 'BEFORE' THEN
+    _entries := format('<%s %s>%s', _table, _depth, _entries);
+  ELSE
+    -- A foreign key's action begins inside the server's trigger, and ends with the statement around it.
+    _entries := regexp_replace(_entries, format('<%s (%s|%s)( left)?>', _table, _depth, _depth + 1), '');
+  END IF;
+  _entries := set_config(${updating}, _entries, true);
+  RETURN NULL;
+END $switchback$;
+
+-- The condition of both row triggers, which the server asks as it writes the row.
+CREATE FUNCTION ${code}.may_be_moving(_table regclass, _leaves boolean) RETURNS boolean LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _entries text := current_setting(${updating});
+  _entry text := format('<%s %s', pg_partition_root(_table)::oid, pg_trigger_depth() + 1);
+BEGIN
+  IF _leaves THEN
+    _entries := set_config(${updating}, regexp_replace(_entries, _entry || '( left)?>', _entry || ' left>'), true);
+  END IF;
+  RETURN strpos(_entries, _entry || ' left>') > 0;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${code}.may_be_moving TO PUBLIC;
+
+-- name: leaves
+pg_catalog.current_setting(${updating}, true) OPERATOR(pg_catalog.<>) '' AND ${code}.may_be_moving(${tableName}, true)
+
+-- name: arrives
+pg_catalog.strpos(pg_catalog.current_setting(${updating}, true), 'left') OPERATOR(pg_catalog.>) 0
+AND ${code}.may_be_moving(${tableName}, false)
+
+-- name: if_known
+-- The triggers may be armed again while the functions are still an earlier release's.
+DO $switchback$ BEGIN
+  IF to_regproc(${codeName} || '.follow_update') IS NOT NULL THEN
+    EXECUTE ${triggers};
+  END IF;
+END $switchback$;
