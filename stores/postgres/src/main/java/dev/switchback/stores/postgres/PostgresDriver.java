@@ -47,6 +47,7 @@ import dev.switchback.stores.postgres.plan.FreshColumns;
 import dev.switchback.stores.postgres.plan.LookAhead;
 import dev.switchback.stores.postgres.plan.MovePlanner;
 import dev.switchback.stores.postgres.plan.NewStoreCheck;
+import dev.switchback.stores.postgres.plan.Orphans;
 import dev.switchback.stores.postgres.plan.Preview;
 import dev.switchback.stores.postgres.plan.Rehearsal;
 import dev.switchback.stores.postgres.plan.ReplicationCheck;
@@ -104,6 +105,7 @@ public final class PostgresDriver implements StoreDriver {
                 Shelf.requireDrops(session, names);
                 SearchPath.requireSafe(
                         session, Installed.require(session, names).tables());
+                Orphans.requireNoneKeyless(session, request);
             }
             return shard;
         });

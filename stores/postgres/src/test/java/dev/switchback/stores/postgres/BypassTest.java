@@ -171,6 +171,19 @@ class BypassTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"jobs, tasks", "tasks, jobs"})
+    void whileALoadMayBeRunningTheOtherLayoutTakesNoWrite(String loaded, String other) throws SQLException {
+        String write = "UPDATE " + other + " SET tries = tries + 1 WHERE id = 2";
+        rig.database.alter("ALTER TABLE " + loaded + " DISABLE TRIGGER USER");
+
+        assertThatThrownBy(() -> rig.database.write(write)).hasMessageContaining("could undo a load");
+        assertThatThrownBy(() -> rig.patch("2", "{\"tries\": 5}")).hasMessageContaining("could undo a load");
+
+        rig.database.alter("ALTER TABLE " + loaded + " ENABLE TRIGGER USER");
+        rig.database.write(write);
+    }
+
     private void writePastOurTriggers(String table, int id) throws SQLException {
         rig.database.alter(
                 "ALTER TABLE %s DISABLE TRIGGER USER; UPDATE %1$s SET tries = 7 WHERE id = %d; ALTER TABLE %1$s ENABLE TRIGGER USER"

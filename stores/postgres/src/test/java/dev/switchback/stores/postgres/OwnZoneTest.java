@@ -7,9 +7,11 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The user's defaults, checks and triggers see the database's time zone in our writes, and records read as ever. */
@@ -27,6 +29,12 @@ class OwnZoneTest {
             CREATE TABLE seen (zone text);
             CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO seen VALUES (current_setting('TimeZone')); RETURN NULL; END $$;
             CREATE CONSTRAINT TRIGGER see AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION see();
+            """;
+    private static final String SLOTS = """
+            CREATE DOMAIN office_time AS timestamptz CHECK (extract(hour FROM VALUE) BETWEEN 9 AND 17);
+            CREATE TYPE slot AS (at office_time);
+            CREATE TABLE visits (id integer PRIMARY KEY, slot slot, spare slot[]);
+            CREATE TABLE stops (visit integer NOT NULL, n integer, slot slot, PRIMARY KEY (visit, n));
             """;
     private static final String BODY =
             "{\"at\": \"2026-01-06T01:00:00Z\", \"stops\": [{\"n\": 1, \"at\": \"2026-01-06T02:00:00\"}]}";
@@ -88,6 +96,24 @@ class OwnZoneTest {
             Rig.served(rig.cutOver().send(Operation.Kind.PUT, "3", BODY));
             assertThat(rig.verify().faults()).isEmpty();
             assertThat(rig.old.texts(STORED)).containsExactly(IN_NEW_YORK, IN_NEW_YORK, IN_NEW_YORK);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"slot\": {\"at\": \"%s\"}}",
+                "{\"spare\": [{\"at\": \"%s\"}]}",
+                "{\"stops\": [{\"n\": 1, \"slot\": {\"at\": \"%s\"}}]}"
+            })
+    void aDomainInsideACompositeIsCheckedInTheZoneToo(String body) throws SQLException {
+        try (Rig rig = new Rig(SLOTS + zoned("DATABASE", "America/New_York"), TABLES).adopt()) {
+            for (String fourPm : List.of("2026-03-02T16:00:00-05:00", "2026-03-02T21:00:00")) {
+                assertThat(rig.put("1", body.formatted(fourPm)).record()).contains("2026-03-02T21:00:00+00:00");
+            }
+            assertThat(rig.patch("1", "{}").record()).contains("2026-03-02T21:00:00+00:00");
+            assertThatThrownBy(() -> rig.put("2", body.formatted("2026-03-02T05:00:00-05:00")))
+                    .hasMessageContaining("office_time");
         }
     }
 

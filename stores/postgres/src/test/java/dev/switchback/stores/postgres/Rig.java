@@ -169,6 +169,13 @@ final class Rig implements AutoCloseable {
         return this;
     }
 
+    /** Orders a cutover whatever the faults, as a controller would that had yet to hear of them. */
+    boolean isCutoverDeclined() {
+        return !order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next)
+                .mirror()
+                .open();
+    }
+
     Rig migrate(Plan started) {
         return expand(started).copy().verify().cutOver();
     }

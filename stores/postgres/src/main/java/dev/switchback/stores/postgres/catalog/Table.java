@@ -41,6 +41,9 @@ public record Table(
     /** A condition on {@code m}, a row of pg_class. */
     public static final String HIDES_ROWS = new Scope().render("catalog/catalog#hides_rows");
 
+    /** A condition on {@code a}, a row of pg_attribute. */
+    public static final String NEVER_NULL = new Scope().render("catalog/catalog#never_null");
+
     /** {@code baseType} has no length or precision, so a cast to it never rounds or cuts a value. */
     public record Column(
             String name,
@@ -110,7 +113,13 @@ public record Table(
 
     public static Optional<Table> find(Session session, String name) {
         return session
-                .texts(new Scope().with("hidesRows", HIDES_ROWS).render("catalog/catalog#table"), name, name)
+                .texts(
+                        new Scope()
+                                .with("hidesRows", HIDES_ROWS)
+                                .with("neverNull", NEVER_NULL)
+                                .render("catalog/catalog#table"),
+                        name,
+                        name)
                 .stream()
                 .findFirst()
                 .map(json -> Json.read(json, Table.class));

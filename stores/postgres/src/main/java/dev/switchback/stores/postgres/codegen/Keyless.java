@@ -1,34 +1,67 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Optional;
 
-/** Fills in keyless.sql, for the tables of a move's new store whose record key may be null. */
-record Keyless(Blueprint blueprint) {
+/** Fills in keyless.sql, which keeps a migration from leaving behind a row whose record key is null. */
+public record Keyless(Blueprint blueprint) {
+    private static final String TEMPLATES = "codegen/keyless#";
 
-    String function() {
-        return tables().isEmpty() ? "" : blueprint.scope().render("codegen/keyless#function");
+    /** What holds up a cutover, if the shard has such rows. */
+    public static Optional<Blocker> fault(Session session, Names names) {
+        String view = names.code() + ".keyless";
+        return session.hasRelation(view)
+                ? session.texts("TABLE " + view).stream().findFirst().map(Keyless::in)
+                : Optional.empty();
+    }
+
+    public static Blocker in(String table) {
+        return Blocker.of(
+                "keyless_rows",
+                table + " has rows with a null record key, which are in no record and so reach no new layout",
+                "give them a key, or move or delete them");
+    }
+
+    String functions() {
+        Scope scope = blueprint.scope();
+        Move move = blueprint.move();
+        String unlessOldServes = blueprint.migration() != null
+                ? scope.render(TEMPLATES + "in_a_split")
+                : move != null && move.isOld() ? scope.render(TEMPLATES + "in_an_old_store") : "";
+        return scope.with(
+                        "leaving",
+                        Sql.textArray(leaving().stream().map(MappedTable::name).toList()))
+                .with("neverNull", Table.NEVER_NULL)
+                .with("unlessOldServes", unlessOldServes)
+                .render(TEMPLATES + "functions");
     }
 
     String triggers() {
         return Sql.lines(
-                tables(),
+                leaving().stream()
+                        .filter(table -> !table.key().stream()
+                                .allMatch(part -> table.table().column(part).notNull()))
+                        .toList(),
                 table -> blueprint
                         .scope()
                         .with("table", table.name())
                         .with("key", Sql.columns("NEW.", table.key()))
-                        .render("codegen/keyless#trigger"));
+                        .render(TEMPLATES + "trigger"));
     }
 
-    private List<MappedTable> tables() {
-        Move move = blueprint.move();
-        return move == null || move.isOld()
-                ? List.of()
-                : blueprint.tables().stream()
-                        .filter(table -> !table.key().stream()
-                                .allMatch(part -> table.table().column(part).notNull()))
-                        .toList();
+    /** The tables that hold something of which the other layout needs a copy. */
+    private List<MappedTable> leaving() {
+        return blueprint.old().tables().stream()
+                .filter(table -> blueprint.move() != null
+                        || !blueprint.oldOnlyColumns(table).isEmpty())
+                .toList();
     }
 }

@@ -29,6 +29,12 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                 .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
                 .with("defaults", defaults(keyFields))
                 .with("lessWholeFields", lessWholeFields)
+                // Only a type that JSON may not tell all of can hide a domain.
+                .with(
+                        "populate",
+                        lossyFields().isEmpty()
+                                ? "jsonb_populate_record"
+                                : blueprint.scope().fill("${code}.populate"))
                 .with("findUnchanged", findUnchanged())
                 .with(
                         "readableBody",

@@ -74,7 +74,7 @@ public final class TriggerCode {
             }
         }
         parts.add(new Arrivals(blueprint).functions(layouts));
-        parts.add(new Keyless(blueprint).function());
+        parts.add(new Keyless(blueprint).functions());
         parts.add(new MovedRows(blueprint).functions());
         parts.add(Spellings.functions(blueprint));
         parts.add(new Bypasses(blueprint).table());

@@ -11,6 +11,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Fingerprint;
 import dev.switchback.stores.postgres.model.Installed;
@@ -198,6 +199,7 @@ record MoveLooker(Site site, Move move, int link) {
     /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
     private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
         List<Blocker> all = new ArrayList<>(faults);
+        Keyless.fault(session, site.names()).ifPresent(all::add);
         if (seen.subscribes()) {
             all.addAll(Subscriptions.inTheWay(session, site.names()));
         }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Fences;
@@ -12,6 +13,7 @@ import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
@@ -114,8 +116,11 @@ public record PostgresSide(
     @Override
     public Basis basis() {
         try (Session session = site.server().foreground()) {
-            return new Basis(session.texts(site.names().scope().render("move/move_fences#basis"))
-                    .getFirst());
+            // No verdict covers a row that is in no record.
+            return new Basis(Keyless.fault(session, site.names())
+                    .map(Blocker::code)
+                    .orElseGet(() -> session.texts(site.names().scope().render("move/move_fences#basis"))
+                            .getFirst()));
         }
     }
 

@@ -1,14 +1,20 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -19,7 +25,27 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that have no root row, in the tables that a plan drops or moves. No record shows them, so trying records does not. */
-record Orphans(Inspection.OfPlan request, long deadlineNanos) {
+public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
+
+    /** Refuses a plan whose cutover would be held up by rows that have no record key at all. */
+    public static void requireNoneKeyless(Session session, Inspection.OfPlan request) {
+        List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
+        for (TableSpec spec : request.layout().tables()) {
+            Table table = Table.require(session, spec.name());
+            if (isLeaving(request, doomed, table.name())
+                    && spec.recordKey().stream()
+                            .map(table::column)
+                            .anyMatch(column -> !column.notNull()
+                                    && session.isTrue("SELECT " + Expansion.strayCheck(table, column)))) {
+                throw new ProblemException(Problem.refused(List.of(Keyless.in(table.name()))));
+            }
+        }
+    }
+
+    private static boolean isLeaving(Inspection.OfPlan request, List<Doomed> doomed, String table) {
+        return request.target() != null
+                || doomed.stream().anyMatch(each -> each.table().equals(table));
+    }
 
     Misfits find(Session session, int shard) {
         Names names = Names.of(request.plan().dataset());
@@ -45,8 +71,7 @@ record Orphans(Inspection.OfPlan request, long deadlineNanos) {
         List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
         return old.tables().stream()
                 .filter(table -> !table.equals(old.root()))
-                .filter(table -> request.target() != null
-                        || doomed.stream().anyMatch(each -> each.table().equals(table.name())))
+                .filter(table -> isLeaving(request, doomed, table.name()))
                 .toList();
     }
 

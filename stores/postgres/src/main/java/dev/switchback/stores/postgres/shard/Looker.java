@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a shard holds. */
@@ -100,17 +102,19 @@ public record Looker(Site site) {
                         seen.built(),
                         seen.open(),
                         seen.verifiedRound(),
-                        Flagged.faults(
-                                        seen.misfits(),
-                                        seen.differences(),
-                                        new Changes(session, site.names())
-                                                .fault(
-                                                        stamp,
-                                                        amendment,
-                                                        seen.shapeChanged(),
-                                                        seen.disabledTriggers(),
-                                                        voided(session, seen)))
-                                .stream()
+                        Stream.concat(
+                                        Keyless.fault(session, site.names()).stream(),
+                                        Flagged.faults(
+                                                seen.misfits(),
+                                                seen.differences(),
+                                                new Changes(session, site.names())
+                                                        .fault(
+                                                                stamp,
+                                                                amendment,
+                                                                seen.shapeChanged(),
+                                                                seen.disabledTriggers(),
+                                                                voided(session, seen)))
+                                                .stream())
                                 .map(fault -> Bypasses.advise(session, site.names(), fault))
                                 .map(fault -> Pins.advise(session, site.names(), fault))
                                 .toList(),

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.CatalogChange;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -50,6 +51,7 @@ public record Salvage(Names names, Installed installed) {
         String kept = Sql.identifier("switchbackkept_" + names.dataset());
         Scope scope = names.scope()
                 .with("kept", kept)
+                .with("neverNull", Table.NEVER_NULL)
                 .with("keptName", Sql.literal(kept))
                 .with("lockMode", "'SHARE UPDATE EXCLUSIVE'")
                 .with("installed", Sql.textArray(installed.tables()))

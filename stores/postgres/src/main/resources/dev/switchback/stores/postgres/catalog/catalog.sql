@@ -42,7 +42,7 @@ SELECT json_build_object(
                     FROM under JOIN pg_type ON oid = id WHERE base = 0),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation AND collname <> 'default'),
       'deterministic', NOT EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
-      'not_null', a.attnotnull,
+      'not_null', ${neverNull},
       'generated', a.attgenerated <> '',
       'always_identity', a.attidentity = 'a',
       'owns_sequence', s.name IS NOT NULL,
@@ -59,7 +59,7 @@ SELECT json_build_object(
     SELECT coalesce(json_agg(json_build_object('columns', k.names, 'key', i.indisunique AND k.not_null AND k.width = i.indnkeyatts)
                              ORDER BY i.indisprimary DESC, i.indexrelid), '[]')
     FROM pg_index i,
-    LATERAL (SELECT array_agg(a.attname ORDER BY u.n) AS names, bool_and(a.attnotnull) AS not_null, count(*) AS width
+    LATERAL (SELECT array_agg(a.attname ORDER BY u.n) AS names, bool_and(${neverNull}) AS not_null, count(*) AS width
              FROM unnest(i.indkey) WITH ORDINALITY u(attnum, n) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = u.attnum
              WHERE u.n <= i.indnkeyatts) k
     WHERE i.indrelid = c.oid AND i.indisvalid AND i.indpred IS NULL AND i.indkey[0] <> 0),
@@ -86,6 +86,12 @@ row_security_active(m.oid) AND NOT (
   SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
   FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
   WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
+
+-- name: never_null
+-- Of the column a. From release 18 on, its NOT NULL rule may be NOT VALID, and leave the nulls from before.
+(a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint rule
+                              WHERE rule.conrelid = a.attrelid AND rule.contype = 'n' AND rule.conkey = ARRAY[a.attnum]
+                                AND NOT rule.convalidated))
 
 -- name: domains
 -- An array of a domain becomes one of the type under it, unless that is an array too.

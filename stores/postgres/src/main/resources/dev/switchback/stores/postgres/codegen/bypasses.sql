@@ -43,8 +43,18 @@ CREATE FUNCTION ${code}.require_unloaded(_keys ${code}.key[], _tables text[]) RE
 #variable_conflict use_column
 DECLARE
   k ${code}.key;
+  _loading text;
 BEGIN
   IF (SELECT open FROM ${state}.fences WHERE slice = 0) AND EXISTS (SELECT FROM ${code}.bypassed WHERE relation = ANY (_tables)) THEN
+    -- No snapshot shows a load that is still running. Turning the triggers on again waits for its end.
+    SELECT name INTO _loading FROM unnest(_tables) name, pg_trigger
+    WHERE tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') AND tgenabled IN ('D', 'R')
+      AND to_regclass(name) IN (tgrelid, pg_partition_root(tgrelid));
+    IF FOUND THEN
+      RAISE USING ERRCODE = CASE pg_trigger_depth() WHEN 0 THEN 'SB503' ELSE 'object_not_in_prerequisite_state' END,
+        MESSAGE = format('switchback: our triggers on %s are off, and this write could undo a load into it; %s',
+                         _loading, 'turn them on again');
+    END IF;
     FOREACH k IN ARRAY _keys LOOP
       IF NOT EXISTS (SELECT FROM ${code}.postponed t WHERE ${versionMatches}) AND ${code}.diagnose(k) IS NOT NULL THEN
         RAISE integrity_constraint_violation USING MESSAGE = format(

@@ -120,7 +120,7 @@ DECLARE
   _fit boolean := coalesce(_new = ANY (_authorities), false) AND ${code}.verdict_stands();
 BEGIN
   PERFORM pg_advisory_xact_lock(${fenceLock});
-  _fit := _fit AND ${code}.verdict_stands();
+  _fit := _fit AND ${code}.verdict_stands() AND ${code}.table_with_keyless_rows() IS NULL;
   UPDATE ${state}.fences
   SET epoch = _epochs[slice + 1],
       authority = CASE WHEN _authorities[slice + 1] = _new AND (_fit OR authority = _new) THEN _new ELSE _old END

@@ -38,6 +38,56 @@ BEGIN
   RETURN _value;
 END $switchback$;
 
+-- Whether reading a record runs a check of the user's. Our own types have no domain, but a composite or a range may.
+-- IMMUTABLE has this asked only when its caller is planned.
+CREATE FUNCTION ${code}.hides_domain() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    WITH RECURSIVE used(id) AS (
+      SELECT to_regtype(${codeName} || '.record')::oid
+      UNION
+      SELECT part FROM used JOIN pg_type t ON t.oid = id, LATERAL (
+        SELECT typelem UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) p(part)
+      WHERE part >= 16384)
+    SELECT FROM used JOIN pg_type t ON t.oid = id WHERE typtype = 'd');
+END $switchback$;
+
+-- The JSON for a value of that type, with each time in it spelled so that it means the same in any zone.
+CREATE FUNCTION ${code}.with_offsets(_value jsonb, _type oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _of pg_type := (SELECT t FROM pg_type t WHERE oid = _type);
+BEGIN
+  IF _of.typtype = 'd' THEN
+    RETURN ${code}.with_offsets(_value, _of.typbasetype);
+  ELSIF _of.typtype = 'c' AND jsonb_typeof(_value) = 'object' THEN
+    RETURN _value || (SELECT coalesce(jsonb_object_agg(key, ${code}.with_offsets(value, atttypid)), '{}')
+                      FROM jsonb_each(_value) JOIN pg_attribute ON attrelid = _of.typrelid AND attname = key);
+  ELSIF _of.typcategory = 'A' AND jsonb_typeof(_value) = 'array' THEN
+    RETURN (SELECT coalesce(jsonb_agg(${code}.with_offsets(
+                     value, CASE jsonb_typeof(value) WHEN 'array' THEN _type ELSE _of.typelem END) ORDER BY n), '[]')
+            FROM jsonb_array_elements(_value) WITH ORDINALITY e(value, n));
+  ELSIF _of.typcategory IN ('A', 'D', 'R') AND _type < 16384 AND jsonb_typeof(_value) = 'string' THEN
+    EXECUTE format('SELECT to_jsonb($1::%s::text)', format_type(_type, -1)) INTO _value USING _value #>> '{}';
+  END IF;
+  RETURN _value;
+END $switchback$;
+
+-- As jsonb_populate_record: a time with no offset is in UTC. But the checks of hidden domains see the user's zone.
+CREATE FUNCTION ${code}.populate_as_the_user(_base anyelement, _fields jsonb) RETURNS anyelement LANGUAGE plpgsql
+AS $switchback$
+BEGIN
+  _fields := ${code}.with_offsets(_fields, pg_typeof(_base));
+  PERFORM set_config('TimeZone', ${state}.zone(), true);
+  RETURN ${code}.back_in_utc(jsonb_populate_record(_base, _fields));
+END $switchback$;
+
+-- The planner puts this in line.
+CREATE FUNCTION ${code}.populate(_base anyelement, _fields jsonb) RETURNS anyelement LANGUAGE sql AS $switchback$
+  SELECT CASE WHEN ${state}.zone() IS NULL OR NOT ${code}.hides_domain() THEN jsonb_populate_record(_base, _fields)
+              ELSE ${code}.populate_as_the_user(_base, _fields) END
+$switchback$;
+
 -- name: as_the_user
 concat(CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END,
        set_config('DateStyle', ${code}.own_style('DateStyle'), true),

@@ -56,4 +56,4 @@ jsonb_to_record(e.element) x(${definition})
 jsonb_to_record(e.element) own(${ownKeyDefinition}),
       LATERAL (SELECT (SELECT ROW(${columns})::${rowType} FROM ${table} c WHERE ${matches}) AS held OFFSET 0) h,
       LATERAL (SELECT ARRAY(SELECT s.key FROM jsonb_each(${code}.as_jsonb(h.held)) s WHERE s.value::text = (e.element -> s.key)::text) AS names OFFSET 0) same,
-      jsonb_populate_record(jsonb_populate_record(h.held, ${code}.nulls_for_objects(e.element - same.names)), ${readableElement}) x
+      ${code}.populate(jsonb_populate_record(h.held, ${code}.nulls_for_objects(e.element - same.names)), ${readableElement}) x

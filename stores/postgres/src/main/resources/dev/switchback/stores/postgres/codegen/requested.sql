@@ -73,7 +73,7 @@ ${findUnchanged}
   IF NOT _is_put AND jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
     _current := jsonb_populate_record(_current, ${code}.nulls_for_objects(_body${lessWholeFields}));
   END IF;
-  _record := jsonb_populate_record(_current, ${readableBody});
+  _record := ${populate}(_current, ${readableBody});
 ${exactValues}
 ${requestedRows}
 ${distinctChecks}

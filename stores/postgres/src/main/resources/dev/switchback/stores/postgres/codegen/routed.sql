@@ -137,6 +137,10 @@ ${afterMirror}
     ELSE
       RETURN QUERY SELECT * FROM unnest(_applied);
     END IF;
+    -- The commit checks the last round.
+    IF NOT _atomic AND (_operations[1]).round < (SELECT max(round) FROM unnest(_asked)) THEN
+      _ignored := ${code}.require_deferred_rules();
+    END IF;
   END LOOP;
 
   -- A batch's deferred triggers see all of it. The last result for each key is the record as it then is.

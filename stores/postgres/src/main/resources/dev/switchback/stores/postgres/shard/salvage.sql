@@ -71,7 +71,7 @@ FROM (${going}) g JOIN pg_attribute ON attrelid = source AND attnum > 0 AND NOT 
 WHERE stored IS NOT NULL AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = stored) GROUP BY source
 UNION ALL
 SELECT source, 'its record key is null', string_agg(format('t.%I IS NULL', attname), ' OR ')
-FROM (${going}) g JOIN pg_attribute ON attrelid = source AND attname = ANY (key) AND NOT attnotnull GROUP BY source
+FROM (${going}) g JOIN pg_attribute a ON attrelid = source AND attname = ANY (key) AND NOT ${neverNull} GROUP BY source
 UNION ALL
 SELECT p.relid, 'it came with its partition', 'true' FROM (${going}) g, pg_partition_tree(g.source) p
 WHERE p.isleaf AND (p.relid = ANY (_arrivals) OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = p.relid AND tgname = 'switchback_row' AND tgenabled <> 'D'))
