@@ -9,6 +9,10 @@
   </parent>
   <artifactId>switchback-lab</artifactId>
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>
+  <properties>
+    <fleets.per.core>0.32</fleets.per.core>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.switchback</groupId>
@@ -70,13 +74,16 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <systemPropertyVariables>
+            <switchback.fleet.shortLived>true</switchback.fleet.shortLived>
+          </systemPropertyVariables>
           <properties>
-            <!-- Each scenario that runs has a fleet to itself: one fleet for every five cores. -->
+            <!-- Each scenario that runs has a fleet to itself. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.2
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${fleets.per.core}
               junit.jupiter.execution.timeout.default = 5m
               junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
             </configurationParameters>

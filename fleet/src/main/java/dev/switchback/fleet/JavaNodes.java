@@ -18,6 +18,9 @@ final class JavaNodes implements Launcher {
     /** With fewer, seven nodes' optimising compilers take a third of the machine for minutes, and requests time out. */
     private static final int FEWEST_CORES_TO_OPTIMISE = 5;
 
+    /** The tests set this property. Their nodes end before the optimising compiler has paid for its work. */
+    private static final String SHORT_LIVED = "switchback.fleet.shortLived";
+
     /** The same as in bin/setup.sh, which gives the reason. */
     private static final List<String> STEADY_CODE = List.of(
             "-XX:PerMethodTrapLimit=0",
@@ -95,7 +98,7 @@ final class JavaNodes implements Launcher {
                                 "-XX:ParallelGCThreads=4");
                     default -> List.of("-Xms64m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
                 });
-        if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
+        if (Boolean.getBoolean(SHORT_LIVED) || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role == Role.AGENT) {
             options.addAll(STEADY_CODE);

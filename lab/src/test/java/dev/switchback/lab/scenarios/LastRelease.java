@@ -93,6 +93,8 @@ final class LastRelease {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
+                // Its fleet then gives the nodes only the quick compiler, as ours does for a scenario.
+                "-XX:ActiveProcessorCount=4",
                 "-cp",
                 JARS + "/*",
                 "dev.switchback.cli.Main");
