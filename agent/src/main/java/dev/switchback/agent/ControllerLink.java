@@ -86,8 +86,7 @@ final class ControllerLink implements AutoCloseable {
         try {
             Orders offered = controller.post(AgentCall.WATCH, call(), Orders.class, WATCH_TIMEOUT);
             accept(HeldAddresses.before(offered, held)
-                    .flatMap(addresses ->
-                            controller.postIfKnown(HeldAddresses.PATH, addresses, Orders.class, WATCH_TIMEOUT))
+                    .map(addresses -> controller.post(HeldAddresses.PATH, addresses, Orders.class, WATCH_TIMEOUT))
                     .orElse(offered));
         } catch (ProblemException e) {
             noteFailure(e);

@@ -54,17 +54,8 @@ final class Controllers {
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
     }
 
-    /** Null from controllers of an earlier release. */
-    private @Nullable Long revision() {
-        try {
-            return get(CommandRequest.Revision.PATH, CommandRequest.Revision.class)
-                    .revision();
-        } catch (ProblemException failure) {
-            if (failure.problem().status() == 404) {
-                return null;
-            }
-            throw failure;
-        }
+    private long revision() {
+        return get(CommandRequest.Revision.PATH, CommandRequest.Revision.class).revision();
     }
 
     private static boolean inspectsStores(Command command) {

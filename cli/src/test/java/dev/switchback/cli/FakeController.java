@@ -45,6 +45,7 @@ final class FakeController implements AutoCloseable {
         }
         server.createContext("/", this::handle);
         server.start();
+        on(CommandRequest.Revision.PATH, new CommandRequest.Revision(1));
         on(CommandRequest.PATH, new CommandReply(true, "committed", new Epoch(7)));
         on(
                 ClusterStatus.PATH,

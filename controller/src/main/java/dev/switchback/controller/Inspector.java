@@ -53,7 +53,7 @@ final class Inspector {
                     Findings.ofAmendment(
                             question, ask(Inspection.OfAmendment.PATH + query, tables, Inspection.Amended.class));
                 case Outcome.InspectReattach(Inspection.OfReattach move) -> {
-                    askUnlessTooOld(Inspection.OfReattach.PATH + query, move);
+                    ask(Inspection.OfReattach.PATH + query, move, Object.class);
                     yield Findings.passing(question);
                 }
                 case Outcome.InspectIndex(IndexInspection plan) ->
@@ -88,17 +88,6 @@ final class Inspector {
 
     IndexInspection.Answer inspect(IndexInspection plan) {
         return ask(IndexInspection.PATH, plan, IndexInspection.Answer.class);
-    }
-
-    /** An agent of an earlier release does not know the question, and the command then goes on as it did in that release. */
-    private void askUnlessTooOld(String path, Object question) {
-        try {
-            ask(path, question, Object.class);
-        } catch (ProblemException failure) {
-            if (failure.problem().status() != 404) {
-                throw failure;
-            }
-        }
     }
 
     private <T> T ask(String path, Object question, Class<T> answer) {

@@ -41,7 +41,7 @@ final class MajorityClock implements InstantSource {
         members = controllers.size();
     }
 
-    /** With fewer readings than make a majority, as beside an earlier release, it is the earliest of them. */
+    /** With fewer readings than make a majority, it is the earliest of them. */
     @Override
     public Instant instant() {
         long now = nanos.getAsLong();

@@ -170,12 +170,12 @@ final class NodeApi {
 
     private Object watchOrders(AgentCall call) {
         Agent known = replica.state().agents().get(call.name());
-        int release = receipts.releaseOf(call, known == null ? 0 : known.release());
         if (known == null
                 || !known.url().equals(call.url())
                 || !known.near().equals(call.near())
-                || known.release() != release) {
-            quorum.after(new Proposal(new Input.EnrolAgent(call.name(), call.url(), call.near(), release), null));
+                || known.release() != call.release()) {
+            quorum.after(
+                    new Proposal(new Input.EnrolAgent(call.name(), call.url(), call.near(), call.release()), null));
         }
         return watch(orders, call.revision(), AgentCall.WATCH_WAIT, _ -> false);
     }

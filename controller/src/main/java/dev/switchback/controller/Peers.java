@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the other controllers' HTTP APIs, because Raft knows only their Raft ports. */
 final class Peers {
@@ -32,9 +31,8 @@ final class Peers {
     private final AtomicBoolean surprised = new AtomicBoolean();
     private volatile List<Presence> lastHeard = List.of();
 
-    /** The reply to a greeting. An earlier release gives no time. */
-    record Greeting(
-            @JsonUnwrapped Presence presence, @Nullable Instant time) {}
+    /** The reply to a greeting. */
+    record Greeting(@JsonUnwrapped Presence presence, Instant time) {}
 
     private record Found(String id, ApiClient client) {}
 
@@ -89,7 +87,7 @@ final class Peers {
         try {
             Greeting reply = client.post(MembersApi.GREET, self, Greeting.class, ANSWER_WAIT);
             Presence other = reply.presence();
-            if (reply.time() != null && self.members().containsKey(other.name())) {
+            if (self.members().containsKey(other.name())) {
                 clock.heard(other.name(), reply.time());
             }
             byAddress.put(addressOf(other), new Found(other.id(), client));

@@ -1,38 +1,24 @@
 package dev.switchback.controller;
 
-import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Each agent's last report, so that its next need hold only what has changed. */
 final class Receipts {
     private final Map<String, Kept> byAgent = new HashMap<>();
 
-    private final Set<String> sendingChanges = new HashSet<>();
-
     /** So that no receipt from before a restart fits. */
     private long last = ThreadLocalRandom.current().nextLong(1, 1L << 52);
 
     record Kept(AgentReport whole, long receipt) {}
 
-    /** The caller's release. What the log has stands until this controller has had reports of its own to tell by. */
-    synchronized int releaseOf(AgentCall call, int logged) {
-        if (call.release() != 0) {
-            return call.release();
-        }
-        return sendingChanges.contains(call.name()) || logged == AgentCall.THIRD_RELEASE ? AgentCall.THIRD_RELEASE : 0;
-    }
-
     /** Empty if the report follows on from another than the last. */
     synchronized Optional<Kept> take(AgentReport report) {
         AgentReport whole = report;
         if (report.since() != 0) {
-            sendingChanges.add(report.agent());
             Kept before = byAgent.get(report.agent());
             if (before == null || before.receipt() != report.since()) {
                 return Optional.empty();

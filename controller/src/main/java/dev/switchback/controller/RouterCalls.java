@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,12 +27,7 @@ final class RouterCalls {
     private volatile long listeningSinceNanos = System.nanoTime();
     private volatile Set<String> listeners = Set.of();
 
-    /** An earlier release gives no times. */
-    record Recent(List<String> routers, Map<String, Long> nanosAgo) {
-        Recent {
-            nanosAgo = Objects.requireNonNullElse(nanosAgo, Map.of());
-        }
-    }
+    record Recent(List<String> routers, Map<String, Long> nanosAgo) {}
 
     RouterCalls(Peers peers) {
         this.peers = peers;

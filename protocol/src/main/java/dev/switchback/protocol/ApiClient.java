@@ -9,7 +9,6 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
@@ -48,18 +47,6 @@ public final class ApiClient {
 
     public <T> T post(String path, Object body, Class<T> reply, Duration timeout) {
         return Json.read(call(path, Json.bytes(body), timeout), reply);
-    }
-
-    /** Empty if the node is of an earlier release, which lacks the path. */
-    public <T> Optional<T> postIfKnown(String path, Object body, Class<T> reply, Duration timeout) {
-        try {
-            return Optional.of(post(path, body, reply, timeout));
-        } catch (ProblemException failed) {
-            if (failed.problem().status() == 404) {
-                return Optional.empty();
-            }
-            throw failed;
-        }
     }
 
     /** Fails unless a node says that it is serving. */

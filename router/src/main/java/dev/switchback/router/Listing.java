@@ -52,7 +52,7 @@ final class Listing {
                             from.shard(),
                             routes,
                             new ListRequest(
-                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt(), true));
+                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt()));
                 });
         return forwarder.forward(call, share).compose(this::add);
     }

@@ -132,7 +132,7 @@ final class Roll {
         RouterCall call = call();
         RoutingTable table = controllers.post(RouterCall.WATCH, call, RoutingTable.class, WATCH_TIMEOUT);
         routes.offer(routes.tokensToTellBefore(table)
-                .flatMap(held -> controllers.postIfKnown(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
+                .map(held -> controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
                 .orElse(table));
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()

@@ -143,8 +143,7 @@ public final class Traffic {
                 }
                 List<RecordResult> own = found.stream()
                         .filter(each -> each.outcome() == RecordResult.Outcome.PASSED
-                                ? request.takesKeysAlone()
-                                : slicing.sliceOf(Objects.requireNonNull(each.key()))
+                                || slicing.sliceOf(Objects.requireNonNull(each.key()))
                                                 .shard()
                                         == shard)
                         .limit(request.limit())
@@ -159,8 +158,7 @@ public final class Traffic {
                         request.epochs(),
                         found.getLast().key(),
                         Math.max(request.limit(), SKIPPED_AT_ONCE),
-                        request.shapedAt(),
-                        request.takesKeysAlone());
+                        request.shapedAt());
             }
         } catch (StoreException e) {
             return CompletableFuture.completedFuture(failedRead(e));

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochs the router's epoch for each of the shard's slices
  * @param shapedAt names the numbering that {@code shard} is of
- * @param takesKeysAlone the router knows the outcomes that have a key and no record. An earlier release's does not.
  */
 public record ListRequest(
         String dataset,
@@ -18,12 +17,6 @@ public record ListRequest(
         List<Epoch> epochs,
         @Nullable List<String> after,
         int limit,
-        Epoch shapedAt,
-        boolean takesKeysAlone) {
+        Epoch shapedAt) {
     public static final String PATH = "/v1/list";
-
-    public ListRequest(
-            String dataset, int shard, List<Epoch> epochs, @Nullable List<String> after, int limit, Epoch shapedAt) {
-        this(dataset, shard, epochs, after, limit, shapedAt, false);
-    }
 }

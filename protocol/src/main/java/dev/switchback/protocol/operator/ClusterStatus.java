@@ -6,7 +6,6 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +23,6 @@ public record ClusterStatus(
         List<MigrationStatus> indexes,
         List<Blocker> troubles) {
     public static final String PATH = "/v1/status";
-
-    /** An earlier release sends no services, indexes or troubles. */
-    public ClusterStatus {
-        services = Objects.requireNonNullElse(services, List.of());
-        indexes = Objects.requireNonNullElse(indexes, List.of());
-        troubles = Objects.requireNonNullElse(troubles, List.of());
-    }
 
     public ClusterStatus(
             @Nullable String leader,

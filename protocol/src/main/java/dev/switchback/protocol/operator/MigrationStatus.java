@@ -7,7 +7,6 @@ import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +48,6 @@ public record MigrationStatus(
         @Nullable IndexSummary index,
         @Nullable ShadowFigures shadowReads,
         @Nullable WhenDown whenDown) {
-
-    /** An earlier release sends neither list. */
-    public MigrationStatus {
-        unwrappedWriters = Objects.requireNonNullElse(unwrappedWriters, List.of());
-        notes = Objects.requireNonNullElse(notes, List.of());
-    }
 
     /**
      * An index as it is now.

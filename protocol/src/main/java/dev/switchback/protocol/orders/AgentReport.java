@@ -38,7 +38,7 @@ public record AgentReport(
     }
 
     /**
-     * An earlier release gives none of these.
+     * A controller's answer to a report.
      *
      * @param controller the URL of the one that replies, spelt as the others would give it as {@code leader}
      * @param receipt 0 if it has not kept the report, so that the next must be whole
@@ -50,20 +50,10 @@ public record AgentReport(
             @Nullable URI leader,
             long receipt,
             List<Wanted> looks) {
-        public Reply {
-            trials = Objects.requireNonNullElse(trials, List.of());
-            looks = Objects.requireNonNullElse(looks, List.of());
-        }
 
         public boolean leads() {
             return leader != null && leader.equals(controller);
         }
-    }
-
-    /** An earlier release sends no indexes and no trials. */
-    public AgentReport {
-        indexes = Objects.requireNonNullElse(indexes, List.of());
-        reached = Objects.requireNonNullElse(reached, List.of());
     }
 
     public AgentReport(String agent, List<ShardReport> shards, List<IndexReport> indexes, List<Trial> reached) {

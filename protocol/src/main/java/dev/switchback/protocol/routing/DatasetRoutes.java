@@ -6,7 +6,6 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.spec.Slicing;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -19,10 +18,6 @@ import java.util.Optional;
  */
 public record DatasetRoutes(
         Epoch epoch, Slicing slicing, List<LayoutName> layouts, List<ShardRoutes> shards, Epoch shapedAt) {
-    /** A controller of the first release leaves {@code shapedAt} out. */
-    public DatasetRoutes {
-        shapedAt = Objects.requireNonNullElse(shapedAt, Epoch.NONE);
-    }
 
     public Route routeOf(SliceId slice) {
         return shards.get(slice.shard()).routes().get(slice.bucket());

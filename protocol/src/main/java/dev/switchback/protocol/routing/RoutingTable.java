@@ -6,7 +6,6 @@ import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +21,6 @@ public record RoutingTable(
         Map<String, IndexRoutes> indexes,
         List<Token> tokens,
         @Nullable Past changes) {
-    /** A controller of the first release leaves {@code services}, {@code indexes} and {@code tokens} out. */
-    public RoutingTable {
-        services = Objects.requireNonNullElse(services, Map.of());
-        indexes = Objects.requireNonNullElse(indexes, Map.of());
-        tokens = Objects.requireNonNullElse(tokens, List.of());
-    }
 
     public RoutingTable(
             long revision,

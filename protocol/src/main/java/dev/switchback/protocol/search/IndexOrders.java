@@ -6,7 +6,6 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +37,6 @@ public record IndexOrders(
         boolean releasing,
         List<IndexSuspension> suspensions,
         Epoch lastSwitch) {
-
-    /** An earlier release sends neither of the last two. */
-    public IndexOrders {
-        suspensions = Objects.requireNonNullElse(suspensions, List.of());
-        lastSwitch = Objects.requireNonNullElse(lastSwitch, Epoch.NONE);
-    }
 
     public IndexOrders afterSwitch(Epoch reported) {
         return new IndexOrders(

@@ -510,10 +510,10 @@ final class MoveRig implements AutoCloseable {
         return all;
     }
 
-    /** One reply, as a router of this release asks for it. */
+    /** One reply. */
     List<RecordResult> page(int shard, List<String> after) {
         List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);
-        return Rig.served(agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt, true)));
+        return Rig.served(agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt)));
     }
 
     Operation operation(Operation.Kind kind, List<String> key, String body) {

@@ -132,7 +132,6 @@ final class PostgresAuthority implements Authority {
     }
 
     private Answers list(ListRequest request, @Nullable Integer link) {
-        Integer largest = request.takesKeysAlone() ? LARGEST_LISTED_BYTES : null;
         String[] after =
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
@@ -141,7 +140,7 @@ final class PostgresAuthority implements Authority {
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
                 allowed -> Errors.unlessUndefined(
-                        link != null || largest != null,
+                        true,
                         () -> call(
                                 site.server()::foreground,
                                 listWithOptions,
@@ -151,7 +150,7 @@ final class PostgresAuthority implements Authority {
                                 epochs,
                                 LIST_BYTES,
                                 link,
-                                largest),
+                                LARGEST_LISTED_BYTES),
                         () -> call(
                                 site.server()::foreground,
                                 list,

@@ -47,18 +47,7 @@ BEGIN
   RETURN NULL;
 END $writes$;
 
--- For the agents of an earlier release. Later ones call feed_batches.sql.
 DROP FUNCTION IF EXISTS ${feed}.take;
-CREATE FUNCTION ${feed}.take(_layout bigint, _limit integer, _held text[] DEFAULT '{}')
-RETURNS SETOF ${feed}.entry LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $writes$
-DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
-  _parts text[] := ${waiting};
-BEGIN
-  IF _parts <> '{}' THEN
-    RETURN QUERY EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, 0)', ${feedName}, _layout) USING _parts;
-  END IF;
-END $writes$;
 
 -- Gives each layout a function for one record, and makes made_from() call them all. The query is that of the layout's
 -- function for many, so a layout of an earlier release gets one too. So are the settings that a routed write does not share.
