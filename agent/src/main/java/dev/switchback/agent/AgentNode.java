@@ -10,6 +10,7 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.doctor.Checkup;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -62,9 +63,11 @@ public final class AgentNode implements AutoCloseable {
 
     private void routes(Router router) {
         router.get(Channel.PATH).handler(new RouterChannel.Service(shards::serve, payloads, shards.hops()));
-        router.post(DataRequest.PATH).handler(payloads.admitting((context, problem) -> {
-            var _ = Payloads.send(context, new DataReply.Failed(problem));
-        }));
+        for (String path : List.of(DataRequest.PATH, PortRequest.PATH)) {
+            router.post(path).handler(payloads.admitting((context, problem) -> {
+                var _ = Payloads.send(context, new DataReply.Failed(problem));
+            }));
+        }
         router.post(SearchRequest.PATH)
                 .handler(payloads.admitting((context, problem) -> NodeServer.send(context.request(), problem)));
         router.route().handler(BodyHandler.create(false).setBodyLimit(MAX_BODY_BYTES));
@@ -75,6 +78,9 @@ public final class AgentNode implements AutoCloseable {
         router.post(ListRequest.PATH)
                 .handler(context ->
                         payloads.reply(context, false, shards.serve(NodeServer.body(context, ListRequest.class))));
+        router.post(PortRequest.PATH)
+                .handler(context ->
+                        NodeServer.reply(context, shards.serve(NodeServer.body(context, PortRequest.class))));
         router.post(SettleRequest.PATH)
                 .handler(context ->
                         NodeServer.reply(context, shards.serve(NodeServer.body(context, SettleRequest.class))));

@@ -24,6 +24,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -193,6 +194,18 @@ final class Shards implements AutoCloseable {
             throw new ProblemException(400, "bad_request", "a ticket has one epoch for each slice");
         }
         return serve(dataset, request.part().shard(), epochs.stream(), serving -> serving.settle(request));
+    }
+
+    CompletableFuture<DataReply> serve(PortRequest request) {
+        Held dataset = held().get(request.dataset());
+        // A link of that number in a later move knows nothing of the session.
+        return dataset == null
+                        || request.epochs().stream()
+                                .max(Epoch::compareTo)
+                                .filter(dataset.orders().shapedAt()::isAfter)
+                                .isPresent()
+                ? noOrders(request.dataset())
+                : serve(dataset, request.link(), request.epochs().stream(), serving -> serving.answer(request));
     }
 
     /** An epoch past the orders may belong to a move that this agent has not heard of, whose writes it could not settle. */

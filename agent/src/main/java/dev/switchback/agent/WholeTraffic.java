@@ -6,6 +6,7 @@ import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,12 @@ record WholeTraffic(Traffic traffic, IndexConfirmer indexes) implements Serving 
     @Override
     public CompletableFuture<DataReply> settle(SettleRequest request) {
         return indexes.settle(request);
+    }
+
+    @Override
+    public CompletableFuture<DataReply> answer(PortRequest request) {
+        return CompletableFuture.completedFuture(
+                DataReply.failed(503, "no_orders", "this agent knows of no move of the dataset"));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Throttle;
@@ -18,6 +19,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,6 +47,14 @@ public final class Views {
     public static RoutingTable routing(State state) {
         Map<String, DatasetRoutes> datasets = new TreeMap<>();
         routed(state).forEach(dataset -> datasets.put(dataset.name(), routes(state, dataset)));
+        Map<String, StoreSpec> stores = new TreeMap<>();
+        routed(state).forEach(dataset -> {
+            stores.put(dataset.store().name(), dataset.store());
+            if (dataset.moving()) {
+                StoreSpec next = dataset.running().move().store();
+                stores.put(next.name(), next);
+            }
+        });
         Map<String, IndexRoutes> indexes = new TreeMap<>();
         for (Index index : state.search().indexes().values()) {
             Dataset dataset = state.dataset(index.dataset());
@@ -61,6 +71,7 @@ public final class Views {
                 state.services(),
                 indexes,
                 List.copyOf(state.policy().tokens().values()),
+                stores,
                 null);
     }
 
@@ -130,12 +141,20 @@ public final class Views {
                 .toList();
     }
 
+    private static boolean isAbandoned(Dataset dataset, Layout layout) {
+        return dataset.moving()
+                && dataset.isIn(MigrationOrders.Stage.DETACHED)
+                && !dataset.running().move().drainFirst()
+                && !layout.equals(dataset.layout());
+    }
+
     private static DatasetRoutes routes(State state, Dataset dataset) {
         return new DatasetRoutes(
                 dataset.reported().epoch(),
                 dataset.slicing(),
                 layouts(dataset).stream()
-                        .map(layout -> new DatasetRoutes.LayoutName(layout.id(), layout.name(), layout.store()))
+                        .map(layout -> new DatasetRoutes.LayoutName(
+                                layout.id(), layout.name(), layout.store(), isAbandoned(dataset, layout)))
                         .toList(),
                 dataset.shards().stream()
                         .map(shard -> new DatasetRoutes.ShardRoutes(

@@ -116,6 +116,15 @@ final class Forwarder {
         return searchAllowance.run(request.index(), false, share, () -> attempts.start(attempts::next));
     }
 
+    /**
+     * For the SQL port, whose sessions each have one call at most, and which must not be shed once they have committed. Fails with a
+     * {@link ProblemException}.
+     */
+    Future<DataReply> ask(String dataset, int shard, String path, Safety safety, Object message, Budget.Share share) {
+        PortAttempts attempts = new PortAttempts(new ShardKey(dataset, shard), path, safety, message, share);
+        return attempts.start(attempts::next);
+    }
+
     /** The choice of an agent, and of whether to try again, which is the same for every kind of call. */
     private abstract class Attempts<T> {
         final Promise<T> result = Promise.promise();
@@ -324,6 +333,45 @@ final class Forwarder {
 
         private void sendStamped() {
             send(current.shards().get(stamped.shard()).agents(), stamped.message());
+        }
+    }
+
+    private final class PortAttempts extends Attempts<DataReply> {
+        private final ShardKey shard;
+        private final Object message;
+
+        PortAttempts(ShardKey shard, String path, Safety safety, Object message, Budget.Share share) {
+            super(path, safety, share);
+            this.shard = shard;
+            this.message = message;
+        }
+
+        /** The session may be of another numbering than the routes. Only an agent can say what became of it. */
+        @Override
+        void next() {
+            List<DatasetRoutes.ShardRoutes> shards = routes.of(shard.dataset()).shards();
+            send(shards.get(shard.shard() % shards.size()).agents(), message);
+        }
+
+        @Override
+        void answered(Record reply) {
+            result.complete((DataReply) reply);
+            served();
+        }
+
+        @Override
+        RuntimeException refusal(Problem problem) {
+            return new ProblemException(problem);
+        }
+
+        @Override
+        String subject() {
+            return shard.toString();
+        }
+
+        @Override
+        Object target() {
+            return shard;
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
@@ -25,6 +26,16 @@ final class Routes {
     private volatile Keyring keyring = new Keyring(List.of());
     private HeldTokens tokens = HeldTokens.NONE;
     private volatile boolean aheadOfControllers;
+    private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+
+    RoutingTable table() {
+        return table;
+    }
+
+    /** It is run after each change, and must not block. */
+    void watch(Runnable watcher) {
+        watchers.add(watcher);
+    }
 
     long revision() {
         return table.revision();
@@ -91,6 +102,7 @@ final class Routes {
             tokens = tokens.with(offered);
             table = offered;
             aheadOfControllers = false;
+            watchers.forEach(Runnable::run);
         }
     }
 
@@ -117,7 +129,14 @@ final class Routes {
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
         table = new RoutingTable(
-                table.revision(), datasets, table.services(), table.indexes(), table.tokens(), table.changes());
+                table.revision(),
+                datasets,
+                table.services(),
+                table.indexes(),
+                table.tokens(),
+                table.stores(),
+                table.changes());
         aheadOfControllers = true;
+        watchers.forEach(Runnable::run);
     }
 }

@@ -90,6 +90,7 @@ final class Client {
         DataReply reply = host.call(agent -> agent.serve(request));
         keys.forEach(key -> run.timeline.noteOn(key, "gets", reply));
         return switch (reply) {
+            case DataReply.Pass _, DataReply.Decided _ -> throw new AssertionError("only the SQL port is told that");
             case DataReply.Served(List<RecordResult> results) -> {
                 IntStream.range(0, keys.size()).forEach(i -> served(attempts.get(i), route.epoch(), results.get(i)));
                 yield true;

@@ -7,6 +7,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -68,6 +69,30 @@ public final class LinkTraffic implements Serving {
                                 ? DataReply.failed(409, "stale_read", "its store has been detached")
                                 : DataReply.failed(504, "outcome_unknown", "its store has been detached"))
                 : apart(() -> gate.confirmer().settle(request));
+    }
+
+    @Override
+    public CompletableFuture<DataReply> answer(PortRequest request) {
+        Commit commit = ends.commit();
+        Callable<DataReply> routes = gate(ends.old()).confirmer()::stale;
+        return switch (request.question()) {
+            case PortRequest.Routes _ -> apart(routes);
+            case PortRequest.Pass _ -> apart(() -> new DataReply.Pass(commit.pass()));
+            case PortRequest.Vouch _ ->
+                commit.vouch(request.epochs())
+                        .thenCompose(vouched -> vouched
+                                ? CompletableFuture.completedFuture(new DataReply.Served(List.of()))
+                                : apart(routes));
+            case PortRequest.Decide(var seal) -> apart(() -> new DataReply.Decided(commit.decide(seal)));
+            // Not apart, whose 503 would have it sent again.
+            case PortRequest.Land(var sealed) ->
+                admission.admit(
+                        sealed.parts().stream()
+                                .filter(Objects::nonNull)
+                                .mapToInt(String::length)
+                                .sum(),
+                        () -> Admission.onOwnThread(() -> new DataReply.Decided(commit.land(sealed))));
+        };
     }
 
     @Override

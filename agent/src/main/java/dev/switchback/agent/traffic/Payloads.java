@@ -56,7 +56,8 @@ public final class Payloads {
     public Handler<RoutingContext> admitting(BiConsumer<RoutingContext, Problem> refuse) {
         return context -> {
             String declared = context.request().getHeader(HttpHeaders.CONTENT_LENGTH);
-            long bytes = declared == null ? 0 : Long.parseLong(declared);
+            // The largest transaction, as text, takes all the room.
+            long bytes = declared == null ? 0 : Math.min(Long.parseLong(declared), BODY_CEILING_BYTES);
             if (bytes <= SMALL_BYTES) {
                 context.next();
             } else if (take(bytes, BODY_CEILING_BYTES)) {

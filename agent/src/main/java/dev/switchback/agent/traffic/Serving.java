@@ -3,6 +3,7 @@ package dev.switchback.agent.traffic;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,8 @@ public interface Serving {
     CompletableFuture<DataReply> list(DatasetOrders orders, ListRequest request);
 
     CompletableFuture<DataReply> settle(SettleRequest request);
+
+    CompletableFuture<DataReply> answer(PortRequest request);
 
     /** Takes in the latest orders, for the sake of the requests that are already waiting. */
     void obey(DatasetOrders orders);

@@ -106,6 +106,8 @@ class LimitsIT extends Scenario {
                 .stream()
                 .map(reply -> Json.read(reply.expect(200).body(), DataReply.class))
                 .map(reply -> switch (reply) {
+                    case DataReply.Pass _, DataReply.Decided _ ->
+                        throw new AssertionError("only the SQL port is told that");
                     case DataReply.Served _ -> "served";
                     case DataReply.Failed(Problem problem) -> problem.status() + " " + problem.code();
                     case DataReply.Stale _ -> "stale";

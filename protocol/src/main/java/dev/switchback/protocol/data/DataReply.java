@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = DataReply.Served.class, name = "served"),
     @JsonSubTypes.Type(value = DataReply.Stale.class, name = "stale"),
+    @JsonSubTypes.Type(value = DataReply.Pass.class, name = "pass"),
+    @JsonSubTypes.Type(value = DataReply.Decided.class, name = "decided"),
     @JsonSubTypes.Type(value = DataReply.Failed.class, name = "failed")
 })
 public sealed interface DataReply {
@@ -27,6 +29,12 @@ public sealed interface DataReply {
      * @param routes the shard's routes as the store has them, one for each slice
      */
     record Stale(List<Route> routes) implements DataReply {}
+
+    /** Only for a {@link PortRequest}. */
+    record Pass(String secret) implements DataReply {}
+
+    /** Only for a {@link PortRequest}. */
+    record Decided(Verdict verdict) implements DataReply {}
 
     /** 4xx: refused for good (404 {@code not_found} and 412 included). 503: not applied. 504: outcome unknown. */
     record Failed(Problem problem) implements DataReply {}

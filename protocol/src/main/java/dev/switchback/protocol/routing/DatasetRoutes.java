@@ -27,8 +27,15 @@ public record DatasetRoutes(
         return layouts.stream().filter(layout -> layout.id().equals(id)).findFirst();
     }
 
-    /** The name goes in the {@code Switchback-Layout} header. */
-    public record LayoutName(LayoutId id, String name, String store) {}
+    /**
+     * @param name goes in the {@code Switchback-Layout} header
+     * @param abandoned its store was detached with no wait for it, and may never answer
+     */
+    public record LayoutName(LayoutId id, String name, String store, boolean abandoned) {
+        public LayoutName(LayoutId id, String name, String store) {
+            this(id, name, store, false);
+        }
+    }
 
     /**
      * One shard's part of the alias.

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param slicing in the new store
  * @param structures in the store driver's own format
  * @param noCanary why the two stores may not both serve, if they may not; an earlier release did not say
+ * @param portOnly SQL that bypasses the port may not write the old store. A move that an earlier release began lets it.
  */
 public record MoveDesign(
-        Slicing slicing, String structures, @Nullable Blocker noCanary) {
+        Slicing slicing, String structures, @Nullable Blocker noCanary, boolean portOnly) {
+    public MoveDesign(Slicing slicing, String structures, @Nullable Blocker noCanary) {
+        this(slicing, structures, noCanary, false);
+    }
+
     public MoveDesign(Slicing slicing, String structures) {
         this(slicing, structures, null);
     }

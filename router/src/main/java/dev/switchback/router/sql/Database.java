@@ -25,7 +25,7 @@ public interface Database {
     /** Whether the routes have given that store up, as a detach does. Its sessions are cut, since it may hang. */
     boolean hasAbandoned(Destination store);
 
-    /** Reads the row that {@link Destination#enterSql} gave. Null if the store is not open to this name. */
+    /** Reads the row that {@link Destination#enterSql} gave. Null if the store is not open to this name. Throws {@link SqlRefusal} if waiting would not help. */
     @Nullable
     Entry entered(Destination store, List<@Nullable String> row);
 }

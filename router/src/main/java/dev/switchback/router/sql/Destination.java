@@ -8,7 +8,8 @@ import java.util.Map;
  *
  * @param name for messages, such as {@code main-2}
  * @param enterSql one statement, run outside any transaction, that gives one row of text columns, or none if the store is closed
- * @param typeNames the qualified name of each of the user's types, by its OID in this database
+ * @param typeNames the qualified name of each of the user's types, by its OID in this database. It is a view, which each
+ *     {@link Database#entered} brings up to date.
  */
 public record Destination(String name, Server server, String enterSql, Map<Integer, String> typeNames) {
     /**

@@ -36,6 +36,17 @@ public interface Entry {
      */
     CompletableFuture<?> settle(List<String> notes);
 
+    /** Before a commit for which there are such notes. It refuses one that could not be settled now, and so spares an unknown outcome. */
+    CompletableFuture<?> mayCommit(List<String> notes);
+
+    /**
+     * A statement to send just before the commit, also of a transaction that only read, or null if none is needed. Its error is the client's.
+     *
+     * @param inBlock the client began the transaction itself, and so may have chosen its isolation level
+     */
+    @Nullable
+    String beforeCommitSql(boolean inBlock);
+
     /**
      * In {@link Mode#OLD}: gives one boolean, false if nothing that the session has read so far can be unsettled. It runs after
      * the client's query, in its transaction or just after it, and must never fail or wait.
@@ -66,6 +77,10 @@ public interface Entry {
 
         /** After silence: the old store's decision, which is "no" for good if it had made none. */
         CompletableFuture<Optional<SqlRefusal>> decide();
+
+        /** After a "yes": why the client must hear that the outcome is unknown although the transaction commits, if it must. */
+        @Nullable
+        String doubt();
 
         /** After a "no", and before the rollback of a held one: frees its slot. */
         String unsealSql();

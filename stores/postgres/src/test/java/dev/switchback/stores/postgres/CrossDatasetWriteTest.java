@@ -138,6 +138,7 @@ class CrossDatasetWriteTest {
         try (Connection connection = store.connectApplication();
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
+            statement.execute("SELECT switchbacksql_people.begin(NULL)");
             statement.execute("DELETE FROM people WHERE id = " + id);
             ResultSet row = statement.executeQuery(
                     "SELECT current_setting('" + SqlTicket.REACHED + "'), pg_current_xact_id()::text");

@@ -85,6 +85,7 @@ final class MoveRig implements AutoCloseable {
     private boolean readmit;
     private boolean suspension;
     private boolean earlierDesign;
+    private boolean portOnly;
     private String oldRun = "";
     private boolean paused = true;
     private long round = 1;
@@ -124,10 +125,18 @@ final class MoveRig implements AutoCloseable {
         return this;
     }
 
+    /** As by default in a real fleet. Most tests write straight to the old store. */
+    MoveRig refusingDirectSql() {
+        portOnly = true;
+        return this;
+    }
+
     private MoveDesign asDesigned(MoveDesign design) {
         ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
         structures.put("format", 1).remove("whole_rows");
-        return earlierDesign ? new MoveDesign(design.slicing(), Json.text(structures)) : design;
+        return earlierDesign
+                ? new MoveDesign(design.slicing(), Json.text(structures))
+                : new MoveDesign(design.slicing(), design.structures(), design.noCanary(), portOnly);
     }
 
     /** Attaches the mirror, and leaves the copy paused. */

@@ -151,6 +151,7 @@ class RoutedTest {
             case DataReply.Served _ -> 200;
             case DataReply.Stale _ -> 503;
             case DataReply.Failed failed -> failed.problem().status();
+            case DataReply.Pass _, DataReply.Decided _ -> throw new AssertionError(reply);
         };
     }
 }

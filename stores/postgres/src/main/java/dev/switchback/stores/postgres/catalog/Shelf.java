@@ -136,6 +136,7 @@ public final class Shelf {
 
     /** All that a dataset has on a shard. */
     public static String dropSchemasOf(Names names) {
-        return dropSchemas(names.code(), names.sql(), names.move(), names.feed(), names.state());
+        return "\n" + names.scope().render("codegen/gate#gather")
+                + dropSchemas(names.gate(), names.code(), names.sql(), names.move(), names.feed(), names.state());
     }
 }

@@ -225,6 +225,7 @@ public record Blueprint(
                 new Facts(this).functions(session),
                 scope().with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
                 moving == null ? scope().render("codegen/fences#in_one_database") : moving.fences(),
+                new GateCode(this).functions(),
                 keepingAlive(session, layouts.functions()),
                 keepingAlive(session, new RoutedCode(this, layouts).functions())));
         if (moving == null) {

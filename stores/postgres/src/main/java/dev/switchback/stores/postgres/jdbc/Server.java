@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.jdbc;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.SQLExceptionOverride;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
@@ -22,8 +22,6 @@ import java.util.Properties;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbcurlresolver.PgPassParser;
@@ -32,8 +30,6 @@ import org.postgresql.util.PSQLState;
 
 /** The connections to one shard's database. Passwords come from the agent's pgpass file. */
 public final class Server implements AutoCloseable {
-    private static final Pattern LIBPQ_URL =
-            Pattern.compile("postgres(?:ql)?://(?:([^@/]*)@)?([^/?]+)(/[^?]*)?(?:\\?(.*))?");
     private static final String DEFAULT_PORT = "5432";
     private static final String LARGEST_REPLY = "15percent";
     private static final int FOREGROUND_CONNECTIONS = 12;
@@ -337,42 +333,31 @@ public final class Server implements AutoCloseable {
     public static void requireSslMode(StoreSpec store) {
         for (int shard = 0; shard < store.shards().size(); shard++) {
             TlsSettings.requireChosen(
-                    store.shardName(shard), jdbcUrl(partsOf(store.shards().get(shard))));
+                    store.shardName(shard),
+                    jdbcUrl(ShardUrl.parse(store.shards().get(shard))));
         }
     }
 
-    private static Matcher partsOf(String url) {
-        Matcher parts = LIBPQ_URL.matcher(url);
-        if (!parts.matches()) {
-            throw ProblemException.refused(
-                    "bad_url", url + " is not a PostgreSQL URL", "write postgresql://USER@HOST:PORT/DATABASE");
-        }
-        return parts;
-    }
-
-    private static String jdbcUrl(Matcher parts) {
+    private static String jdbcUrl(ShardUrl parts) {
         return TlsSettings.added(
-                "jdbc:postgresql://" + parts.group(2) + Objects.requireNonNullElse(parts.group(3), "/")
-                        + (parts.group(4) == null ? "" : "?" + parts.group(4)),
+                "jdbc:postgresql://" + parts.hosts() + (parts.path().isEmpty() ? "/" : parts.path())
+                        + (parts.query() == null ? "" : "?" + parts.query()),
                 System.getenv());
     }
 
     private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
-        Matcher parts = partsOf(url);
+        ShardUrl parts = ShardUrl.parse(url);
         HikariConfig config = new HikariConfig();
         config.setJdbcUrl(jdbcUrl(parts));
-        if (parts.group(1) != null) {
-            config.setUsername(URLDecoder.decode(parts.group(1).replace("+", "%2B"), StandardCharsets.UTF_8));
+        if (parts.user() != null) {
+            config.setUsername(ShardUrl.decoded(parts.user()));
         }
         config.addDataSourceProperty("ApplicationName", "switchback");
         config.addDataSourceProperty("socketTimeout", Long.toString(replyTimeout.toSeconds()));
-        List<String> hosts = List.of(parts.group(2).split(","));
+        List<String> hosts = List.of(parts.hosts().split(","));
         config.addDataSourceProperty("loginTimeout", Integer.toString(3 * hosts.size()));
         if (hosts.size() > 1) {
-            findPrimary(
-                    config,
-                    hosts,
-                    Objects.requireNonNullElse(parts.group(3), "/").substring(1));
+            findPrimary(config, hosts, parts.path().replaceFirst("/", ""));
         }
         // The last guard of the heap, for one record that SQL has made huge. The call fails, and the agent lives.
         config.addDataSourceProperty("maxResultBuffer", LARGEST_REPLY);

@@ -15,6 +15,8 @@ public record Names(String dataset, String state, String code) {
     private static final int BUILD_LOCKS = 0x53574203;
     private static final int CARRIER_LOCKS = 0x53574204;
     private static final int UNWRAPPED_LOCKS = 0x53574205;
+    private static final int GATE_LOCKS = 0x53574220;
+    private static final int WRITER_LOCKS = 0x53574221;
     private static final int FIRST_LINK_LOCK = 0x53580000;
 
     public static Names of(String dataset) {
@@ -31,9 +33,14 @@ public record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbackmv_" + dataset);
     }
 
-    /** The schema of the function that wrapped SQL calls. */
+    /** The schema of the functions that applications' sessions call. */
     public String sql() {
         return Sql.identifier("switchbacksql_" + dataset);
+    }
+
+    /** What the schema of the port's gate is called as it is dropped. Until then its name has a suffix that changes. */
+    public String gate() {
+        return Sql.identifier("switchbackgate_" + dataset);
     }
 
     /** Where a table waits to take an old one's name. It is not quoted. */
@@ -53,7 +60,11 @@ public record Names(String dataset, String state, String code) {
 
     public Scope scope() {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
-        return new Scope()
+        Scope gate = new Scope().with("gatePrefix", Sql.literal("switchbackgate_" + dataset + "_"));
+        return gate.with("gates", gate.render("codegen/gate#schemas"))
+                .with("gateName", Sql.literal(gate()))
+                .with("gateLock", GATE_LOCKS + ", " + lock)
+                .with("writerLocks", WRITER_LOCKS)
                 .with("state", state)
                 .with("stateName", Sql.literal(state))
                 .with("code", code)

@@ -186,11 +186,12 @@ JOIN pg_attribute a ON a.attrelid = d.adrelid AND a.attnum = d.adnum
 WHERE NOT t.relispartition AND NOT EXISTS (SELECT FROM doomed WHERE id = d.adrelid AND coalesce(part, d.adnum) = d.adnum)
 
 -- name: holders
--- The transactions that hold our advisory locks, or one of the tables in a mode that is in the way.
+-- The transactions that hold our advisory locks, the port's gate, or one of the tables in a mode that is in the way.
 SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
        coalesce('pid ' || l.pid || coalesce(' (' || nullif(concat_ws(', ', a.usename, nullif(a.application_name, '')), '') || ')', ''),
                 'a prepared transaction') AS description
 FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
 WHERE l.granted AND l.pid IS DISTINCT FROM pg_backend_pid() AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
   AND (l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) IN ((${fenceLock}), (${carrierLock}), (${structureLock}))
+       OR l.mode = 'RowExclusiveLock' AND l.relation IN (SELECT to_regclass(gate || '.gate') FROM (${gates}) g)
        OR coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')))

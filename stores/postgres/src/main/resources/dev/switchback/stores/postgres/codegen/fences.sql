@@ -44,6 +44,7 @@ BEGIN
   IF NOT ${state}.is_at_home('none') THEN
     PERFORM ${code}.make_home(coalesce(_left, ''));
   END IF;
+  PERFORM ${code}.turn_gate();
 END $switchback$;
 
 -- The one function that applications call, so it has a schema that lasts and that any role may use.
@@ -60,7 +61,7 @@ DECLARE
   _here boolean;
 BEGIN
   -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
-  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), set_config('switchback.wrapper', 'on', true);
   -- An assignment, because it needs no executor.
   _here := ${state}.require_shard((${shardOfPlacement})::integer);
   IF current_setting('synchronous_standby_names') <> '' THEN

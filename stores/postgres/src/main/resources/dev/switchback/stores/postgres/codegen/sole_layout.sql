@@ -19,6 +19,7 @@ CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql SECURITY 
 DECLARE
   _noted ${code}.key[];
   _locked boolean := pg_catalog.pg_advisory_xact_lock_shared(${fenceLock}) IS NOT NULL;
+  _known boolean := ${code}.note_writer();
 BEGIN
   IF pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.<>) 'read committed' THEN
     PERFORM ${code}.enter_on_own_path() FROM ${rows} LIMIT 1;

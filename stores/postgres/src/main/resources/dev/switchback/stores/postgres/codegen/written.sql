@@ -45,7 +45,7 @@ DECLARE
   _side text;
   _named boolean;
   _alone boolean;
-  _ignored text;
+  _ignored text := ${code}.note_writer();
 BEGIN
 ${ending}
 ${noteUpdate}

@@ -24,10 +24,11 @@ END $switchback$;
 
 -- The application's transactions hold the fence lock shared. Our calls that carry records between the stores hold the carriers' lock
 -- shared instead. That one comes first, because a landing may fire a trigger that writes as the application does.
+-- The port's transactions hold the gate from their beginning, so it comes before both.
 CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
+  PERFORM ${code}.lock_gate(), pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock}), ${code}.turn_gate();
 END $switchback$;
 
 -- A restart ends every transaction but a prepared one, which may have passed a fence that is no longer valid.
@@ -231,7 +232,7 @@ BEGIN
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
           set_config(${kept}, concat_ws(',', ${wrapped}, ${told}, ${writer}, ${writtenLink}, ${tiesBefore}, ${markBefore}, ${rekeyed}, ${queued},
-                                        'switchback.captured', 'switchback.posts'), true);
+                                        'switchback.captured', 'switchback.posts', 'switchback.wrapper'), true);
   IF NOT ${isOld} THEN
     PERFORM ${code}.begin_undoable('sql');
   END IF;
@@ -276,6 +277,11 @@ GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
 SET LOCAL lock_timeout = ${waitMs};
 SET LOCAL idle_in_transaction_session_timeout = ${idleMs};
 SELECT pg_advisory_xact_lock_shared(${structureLock});
+DO $switchback$ BEGIN
+  IF to_regproc(${codeName} || '.lock_gate') IS NOT NULL THEN
+    PERFORM ${code}.lock_gate();
+  END IF;
+END $switchback$;
 SELECT pg_advisory_xact_lock(${fenceLock}) WHERE to_regproc(${codeName} || '.lock_slices') IS NOT NULL
 
 -- name: is_valid

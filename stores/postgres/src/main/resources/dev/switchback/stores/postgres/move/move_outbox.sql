@@ -72,8 +72,6 @@ DECLARE
   _open ${move}.fences[];
   _being_put text := ${code}.keys_being_put();
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
-  _who text;
-  _lately timestamptz;
   _together CONSTANT boolean := true;
 BEGIN
   IF _being_put IS NOT NULL THEN
@@ -83,29 +81,10 @@ BEGIN
     RETURN;
   END IF;
   _open := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
-  IF _wrapped = '' THEN
-    IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
-      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
-    END IF;
-    -- An agent's or a wrapper's write of another dataset may have come here, and must then wait for await_carried.
-    IF current_setting(${told}, true) IS DISTINCT FROM 'on' THEN
-      PERFORM set_config(${told}, 'on', true),
-              set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
-      IF current_setting('application_name') = 'switchback' THEN
-        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
-      END IF;
-    END IF;
-    -- Its row in the list of writers shows only once it has committed.
-    PERFORM pg_advisory_xact_lock_shared(${unwrappedLock});
-    _who := session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', '');
-    _lately := clock_timestamp() - interval '1 second';
-    -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
-    IF current_setting('transaction_isolation') = 'serializable' OR NOT EXISTS (SELECT FROM ${move}.writers WHERE at > _lately AND who = _who) THEN
-      INSERT INTO ${move}.writers VALUES (_who, clock_timestamp());
-    END IF;
-  ELSIF _wrapped <> 'all' AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
+  PERFORM ${code}.admit_writer(_open);
+  IF _wrapped NOT IN ('', 'all') AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
-  ELSIF ${isOld} AND current_setting('application_name') = 'switchback' THEN
+  ELSIF ${isOld} AND _wrapped <> '' AND ${code}.is_agent() THEN
     -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
     IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
       RAISE INFO SQLSTATE '${wroteMore}' USING MESSAGE = 'switchback: the transaction has written a further record';

@@ -1,0 +1,124 @@
+package dev.switchback.router.port;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.PortRequest;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.protocol.data.Sealed;
+import dev.switchback.protocol.data.Verdict;
+import dev.switchback.router.sql.Entry;
+import dev.switchback.router.sql.SqlRefusal;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One sealed transaction's way to the old store, through an agent. */
+final class Landing implements Entry.Sealed {
+    private static final String RETRY = "40001";
+
+    private enum Column {
+        LINK,
+        RUN,
+        TRANSACTION,
+        STAMPS,
+        PREPARE_AS,
+        PARCEL
+    }
+
+    private final Cluster cluster;
+    private final String dataset;
+    private final int link;
+    private final Sealed transaction;
+    private final @Nullable String prepareAs;
+    private volatile @Nullable String doubt;
+
+    private Landing(Cluster cluster, String dataset, List<byte @Nullable []> row, byte[] parcel) {
+        this.cluster = cluster;
+        this.dataset = dataset;
+        this.link = Integer.parseInt(text(row, Column.LINK));
+        Seal seal = new Seal(
+                epoch(text(row, Column.RUN)),
+                Long.parseLong(text(row, Column.TRANSACTION)),
+                Stream.of(text(row, Column.STAMPS).split(","))
+                        .map(Landing::epoch)
+                        .toList());
+        this.transaction = new Sealed(seal, List.of(Base64.getEncoder().encodeToString(parcel)));
+        this.prepareAs = row.get(Column.PREPARE_AS.ordinal()) == null ? null : text(row, Column.PREPARE_AS);
+    }
+
+    /** Null if the seal found nothing to land. */
+    static @Nullable Landing of(Cluster cluster, String dataset, List<byte @Nullable []> row) {
+        byte[] parcel = row.get(Column.PARCEL.ordinal());
+        return parcel == null ? null : new Landing(cluster, dataset, row, parcel);
+    }
+
+    @Override
+    public @Nullable String prepareAs() {
+        return prepareAs;
+    }
+
+    /** A "not landed" is passed on as silence, since a holder may trust it only as the answer to {@link #decide}. */
+    @Override
+    public CompletableFuture<Optional<SqlRefusal>> land() {
+        return ask(new PortRequest.Land(transaction))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ProblemException unsent
+                                && unsent.problem().status() == 503
+                        ? CompletableFuture.completedFuture(new Verdict.No(
+                                Verdict.Cause.UNAVAILABLE,
+                                RETRY,
+                                unsent.problem().detail()))
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(this::refusalIn);
+    }
+
+    @Override
+    public CompletableFuture<Optional<SqlRefusal>> decide() {
+        return ask(new PortRequest.Decide(transaction.seal()))
+                .thenApply(verdict -> verdict instanceof Verdict.NotLanded
+                        ? Optional.of(new SqlRefusal(
+                                RETRY, "the transaction did not reach the old store, and was not committed"))
+                        : refusalIn(verdict));
+    }
+
+    @Override
+    public @Nullable String doubt() {
+        return doubt;
+    }
+
+    @Override
+    public String unsealSql() {
+        return new StoreCalls(dataset).unseal();
+    }
+
+    private CompletableFuture<Verdict> ask(PortRequest.Question question) {
+        return cluster.ask(new PortRequest(dataset, link, transaction.seal().stamps(), question))
+                .thenApply(reply -> ((DataReply.Decided) reply).verdict());
+    }
+
+    private Optional<SqlRefusal> refusalIn(Verdict verdict) {
+        return switch (verdict) {
+            case Verdict.Yes(var unconfirmed) -> {
+                doubt = unconfirmed;
+                yield Optional.empty();
+            }
+            case Verdict.No no -> Optional.of(new SqlRefusal(no.sqlState(), no.message()));
+            case Verdict.NotLanded _ ->
+                throw new ProblemException(504, "outcome_unknown", "the old store did not answer");
+            case Verdict.Unknown(var why) -> throw new ProblemException(504, "outcome_unknown", why);
+        };
+    }
+
+    private static Epoch epoch(String text) {
+        return new Epoch(Long.parseLong(text));
+    }
+
+    private static String text(List<byte @Nullable []> row, Column column) {
+        return new String(Objects.requireNonNull(row.get(column.ordinal())), StandardCharsets.US_ASCII);
+    }
+}

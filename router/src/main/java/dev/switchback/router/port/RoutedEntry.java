@@ -1,0 +1,89 @@
+package dev.switchback.router.port;
+
+import dev.switchback.router.sql.Entry;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A session's standing in the store that it has entered. */
+final class RoutedEntry implements Entry {
+    private final String dataset;
+    private final Admission admission;
+    private final List<Admission.LinkState> mirrored;
+    private final RoutedDatabases.Shared shared;
+    private final String unsettledSql;
+    private final String beforeCommitSql;
+    private final String sealSql;
+
+    /** @param mirrored those of the session's links that have another store */
+    RoutedEntry(
+            String dataset,
+            Admission admission,
+            List<Admission.LinkState> mirrored,
+            String pass,
+            RoutedDatabases.Shared shared) {
+        this.dataset = dataset;
+        this.admission = admission;
+        this.mirrored = mirrored;
+        this.shared = shared;
+        StoreCalls calls = new StoreCalls(dataset);
+        this.unsettledSql =
+                calls.unsettled(mirrored.stream().map(Admission.LinkState::link).toList());
+        this.beforeCommitSql = calls.beforeCommit();
+        this.sealSql = calls.seal(admission.gaps(), pass);
+    }
+
+    @Override
+    public Mode mode() {
+        return mirrored.isEmpty() ? Mode.ALONE : admission.old() ? Mode.OLD : Mode.NEW;
+    }
+
+    @Override
+    public String gate() {
+        return admission.gate();
+    }
+
+    @Override
+    public CompletableFuture<?> settle(List<String> notes) {
+        return shared.settlements().ofWrites(notes);
+    }
+
+    @Override
+    public CompletableFuture<?> mayCommit(List<String> notes) {
+        return shared.settlements().probe(notes);
+    }
+
+    @Override
+    public @Nullable String beforeCommitSql(boolean inBlock) {
+        return inBlock || admission.checksEveryCommit() ? beforeCommitSql : null;
+    }
+
+    @Override
+    public String unsettledSql() {
+        return unsettledSql;
+    }
+
+    @Override
+    public CompletableFuture<?> settleReads() {
+        return shared.settlements().ofReads(dataset, Objects.requireNonNull(admission.layout()), mirrored);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> vouch() {
+        return mirrored.stream()
+                .map(link -> shared.questions().vouch(dataset, link))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+                .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    @Override
+    public String sealSql() {
+        return sealSql;
+    }
+
+    @Override
+    public @Nullable Sealed sealed(List<byte @Nullable []> row) {
+        return Landing.of(shared.cluster(), dataset, row);
+    }
+}

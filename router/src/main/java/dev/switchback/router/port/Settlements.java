@@ -1,0 +1,126 @@
+package dev.switchback.router.port;
+
+import dev.switchback.protocol.Backoff;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.router.sql.SqlRefusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Waits until what an old store or an indexed one has committed is in every copy, and remembers the links where that has failed. */
+final class Settlements {
+    /** The transaction that waits for a probe holds the gate, which a detach needs. */
+    private static final Duration PROBE_WAIT = Duration.ofMillis(250);
+
+    /** SQL that writes faster than the other store takes it makes a backlog with no end. */
+    private static final Duration BACKLOG_WAIT = Duration.ofMinutes(10);
+
+    private final Cluster cluster;
+    private final SharedCalls<Void> calls = new SharedCalls<>();
+    private final Set<LinkOf> failing = ConcurrentHashMap.newKeySet();
+
+    /** The message of a store's {@code SB001}. It may be about another dataset than the session's, which a key or trigger has written. */
+    private record Note(String dataset, SqlTicket ticket, long transaction) {}
+
+    private record Wait(String dataset, LayoutId layout, SqlTicket.Part part, boolean forWrites, boolean probe) {}
+
+    Settlements(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    CompletableFuture<?> ofWrites(List<String> notes) {
+        return refusing(
+                "08007",
+                "the transaction has committed in one store, but may yet be lost: ",
+                CompletableFuture.completedFuture(notes).thenCompose(_ -> allOf(requests(notes, false), this::settle)));
+    }
+
+    CompletableFuture<?> probe(List<String> notes) {
+        if (failing.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return refusing(
+                "40001",
+                "writes are not reaching every copy, so this one was not committed: ",
+                CompletableFuture.completedFuture(notes)
+                        .thenCompose(_ -> allOf(
+                                requests(notes, true).filter(request -> failing.contains(new LinkOf(request))),
+                                this::settle))
+                        .orTimeout(PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    CompletableFuture<?> ofReads(String dataset, LayoutId layout, List<Admission.LinkState> links) {
+        Stream<SettleRequest> requests = links.stream()
+                .map(link -> new SettleRequest(
+                        dataset, layout, 0, new SqlTicket.Part(link.link(), link.epochs()), 0, false));
+        return refusing("40001", "what was read may not be in both stores: ", allOf(requests, this::settle));
+    }
+
+    private static Stream<SettleRequest> requests(List<String> notes, boolean probe) {
+        return notes.stream()
+                .distinct()
+                .map(text -> Json.read(text, Note.class))
+                .flatMap(note -> note.ticket().parts().stream()
+                        .map(part -> new SettleRequest(
+                                note.dataset(),
+                                note.ticket().layout(),
+                                0,
+                                part,
+                                probe ? 0 : note.transaction(),
+                                probe)));
+    }
+
+    private CompletableFuture<Void> settle(SettleRequest request) {
+        return settle(request, new Backoff(BACKLOG_WAIT)).whenComplete((_, failure) -> {
+            if (request.concernsWrites()) {
+                var _ = failure == null ? failing.remove(new LinkOf(request)) : failing.add(new LinkOf(request));
+            }
+        });
+    }
+
+    /** A large statement takes as long to reach the other store as it takes, and those behind it wait too. */
+    private CompletableFuture<Void> settle(SettleRequest request, Backoff patience) {
+        Wait wait = new Wait(
+                request.dataset(), request.layout(), request.part(), request.concernsWrites(), request.probe());
+        return calls.call(wait, () -> cluster.settle(request).thenAccept(_ -> {}))
+                .exceptionallyCompose(failure -> causeOf(failure) instanceof ProblemException late
+                                && late.problem().code().equals(SettleRequest.BACKLOG)
+                                && !request.probe()
+                                && !patience.isOver()
+                        ? settle(request, patience)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static <T> CompletableFuture<Void> allOf(Stream<T> each, Function<T, CompletableFuture<?>> call) {
+        return CompletableFuture.allOf(each.map(call).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static CompletableFuture<?> refusing(String sqlState, String message, CompletableFuture<Void> wait) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        var _ = wait.whenComplete((_, failure) -> {
+            if (failure == null) {
+                result.complete(null);
+            } else {
+                String why = causeOf(failure) instanceof ProblemException known
+                        ? known.problem().detail()
+                        : "no agent has confirmed it";
+                result.completeExceptionally(new SqlRefusal(sqlState, message + why));
+            }
+        });
+        return result;
+    }
+
+    private static Throwable causeOf(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+}

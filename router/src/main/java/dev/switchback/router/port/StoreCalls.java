@@ -1,0 +1,32 @@
+package dev.switchback.router.port;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The calls of a dataset's functions that the port makes in a client's session. The names of datasets and stores need no escaping. */
+record StoreCalls(String dataset) {
+    String enter(String store, int shard) {
+        return "SELECT * FROM " + function("enter('" + store + "', " + shard + ")");
+    }
+
+    String unsettled(List<Integer> links) {
+        return "SELECT "
+                + function(links.stream().map(String::valueOf).collect(Collectors.joining(",", "unsettled('{", "}')")));
+    }
+
+    String beforeCommit() {
+        return "SELECT " + function("before_commit()");
+    }
+
+    String seal(long gaps, String pass) {
+        return "SELECT * FROM " + function("seal(" + gaps + ", '" + pass + "')");
+    }
+
+    String unseal() {
+        return "SELECT " + function("unseal()");
+    }
+
+    private String function(String call) {
+        return "\"switchbacksql_" + dataset + "\"." + call;
+    }
+}

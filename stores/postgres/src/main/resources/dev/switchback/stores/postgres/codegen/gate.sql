@@ -1,0 +1,151 @@
+-- What the routers' SQL port asks of a store.
+--
+-- The gate is an empty view that each of the port's transactions locks first. Unlike a call, LOCK takes no snapshot.
+-- Whatever changes the answer of enter renames the gate's schema, so a later LOCK fails, and the port asks again.
+-- That only spares errors: the triggers still check the fence. There is one gate, unless a dump was restored over it.
+
+-- name: schemas
+SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > ${gatePrefix} AND nspname < ${gatePrefix} || 'g' AND substr(nspname, length(${gatePrefix}) + 1) ~ '^[0-9a-f]{7}$'
+
+-- name: functions
+CREATE FUNCTION ${code}.new_gate_name() RETURNS text RETURN quote_ident(${gatePrefix} || left(gen_random_uuid()::text, 7));
+
+-- The right to insert is what lets a role lock it in ROW EXCLUSIVE mode. It has no rows, and can take none.
+DO $switchback$ BEGIN
+  IF NOT EXISTS (${gates}) THEN
+    EXECUTE format('CREATE SCHEMA %s; CREATE VIEW %1$s.gate AS SELECT;'
+                   'GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT INSERT ON %1$s.gate TO PUBLIC', ${code}.new_gate_name());
+  END IF;
+END $switchback$;
+
+-- Waits for the port's transactions, and not for a dump, which holds every view in ACCESS SHARE mode.
+CREATE FUNCTION ${code}.lock_gate() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _gate text;
+BEGIN
+  FOR _gate IN ${gates} LOOP
+    EXECUTE format('LOCK %s.gate IN SHARE ROW EXCLUSIVE MODE', _gate);
+  END LOOP;
+EXCEPTION WHEN invalid_schema_name THEN
+  RAISE lock_not_available USING MESSAGE = 'another step has just passed the gate';
+END $switchback$;
+
+-- A rename waits for none of the gate's holders. An event trigger that forbids it must not stop the way back.
+CREATE FUNCTION ${code}.turn_gate() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _gate text;
+BEGIN
+  PERFORM pg_advisory_xact_lock(${gateLock});
+  FOR _gate IN ${gates} LOOP
+    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, ${code}.new_gate_name());
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE = '55P03' OR ${eventTriggers} IS NULL THEN
+    RAISE;
+  END IF;
+END $switchback$;
+
+-- The gate is read first, so the rest is no older than its name.
+CREATE OR REPLACE FUNCTION ${sql}.enter(store text, shard integer, OUT admission text, OUT type_names text)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
+DECLARE
+  _gate text := (SELECT min(gate) FROM (${gates}) g);
+BEGIN
+  PERFORM ${state}.require_shard(shard, store);
+  IF pg_is_in_recovery() THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
+  END IF;
+  admission := ${code}.standing_for_port() || jsonb_build_object(
+    'gate', _gate || '.gate',
+    'checks_every_commit', current_setting('synchronous_standby_names') <> ''
+                           OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
+  -- Names go as hex, since the session may have any encoding.
+  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
+  INTO type_names
+  FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
+  WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
+    AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
+                    WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
+END $switchback$;
+
+-- A reader may have seen a commit that the standbys lack, and a commit waits for them only if it has logged something.
+-- A table that was rewritten after the transaction's snapshot has looked empty to it.
+CREATE OR REPLACE FUNCTION ${sql}.before_commit() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    PERFORM ${code}.require_no_rewrite(tables) FROM ${state}.state;
+  END IF;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    PERFORM pg_logical_emit_message(true, 'switchback', '');
+  END IF;
+  RETURN true;
+END $switchback$;
+
+-- Whether the session may have read a write of these links that the new store lacks. Serializable writers that read the
+-- outbox would fail each other.
+CREATE OR REPLACE FUNCTION ${sql}.unsettled(links integer[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off
+SET plan_cache_mode = force_generic_plan AS $switchback$
+BEGIN
+  RETURN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled TO PUBLIC;
+
+-- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
+CREATE FUNCTION ${code}.tell_port(_ticket json) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE INFO SQLSTATE 'SB001' USING MESSAGE =
+    json_build_object('dataset', ${dataset}, 'ticket', _ticket, 'transaction', pg_current_xact_id()::text::bigint);
+END $switchback$;
+
+-- name: in_one_database
+-- Its disk may be from before a move began, and then nothing on it tells of the other store.
+CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF ${unadmitted} THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
+  END IF;
+  RETURN '{"links": []}';
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN false;
+
+-- name: in_a_move
+CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _gaps bigint := 0;
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${code}.valid_fences) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
+  END IF;
+  IF NOT ${isOld} AND to_regproc(${codeName} || '.gaps') IS NOT NULL THEN
+    _gaps := ${code}.gaps((SELECT min(link) FROM ${move}.links));
+  END IF;
+  RETURN (
+    SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps, 'links', jsonb_agg(l))
+    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+          FROM ${code}.valid_fences GROUP BY link) l);
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
+BEGIN
+  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own) OR NOT EXISTS (SELECT FROM ${code}.running);
+END $switchback$;
+
+-- name: gather
+-- For the step that drops it, which needs a name that it knows.
+DO $switchback$
+DECLARE
+  _gates text[] := ARRAY(${gates});
+BEGIN
+  IF _gates <> '{}' THEN
+    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gates[1], ${gateName});
+  END IF;
+  IF cardinality(_gates) > 1 THEN
+    EXECUTE format('DROP SCHEMA %s CASCADE', array_to_string(_gates[2:], ', '));
+  END IF;
+END $switchback$;

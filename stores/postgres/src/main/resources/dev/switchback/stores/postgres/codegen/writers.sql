@@ -1,0 +1,111 @@
+-- Who writes by SQL: a session of the port, an agent, an earlier release's wrapper, or a direct writer, which is any other.
+-- Each says so itself. That guards against mistakes, and not against attackers.
+
+-- name: functions
+-- Words that are numbers are left out, since a name with a process id in it would fill the list.
+CREATE FUNCTION ${code}.writer_name() RETURNS text STABLE
+RETURN session_user || coalesce(
+  ' (' || nullif(regexp_replace(current_setting('application_name'), '\m[0-9a-f]*[0-9][0-9a-f]*\M', '*', 'g'), '') || ')', '');
+
+CREATE FUNCTION ${code}.is_port() RETURNS boolean STABLE RETURN current_setting('switchback.port', true) IS NOT DISTINCT FROM 'on';
+
+CREATE FUNCTION ${code}.is_agent() RETURNS boolean STABLE RETURN current_setting('application_name') = 'switchback';
+
+CREATE FUNCTION ${code}.is_wrapper() RETURNS boolean STABLE RETURN current_setting('switchback.wrapper', true) IS NOT DISTINCT FROM 'on';
+
+-- What a session remembers having recorded. A pooler may hand the session to another application.
+CREATE FUNCTION ${code}.writer_today() RETURNS text STABLE
+RETURN concat(session_user, current_setting('application_name'), floor(date_part('epoch', now()) / 86400));
+
+-- It waits for no other writer, and fails none: of those with one name, the one that gets the lock inserts.
+CREATE FUNCTION ${code}.record_direct_writer() RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _who text := ${code}.writer_name();
+  _day date := now();
+  _known boolean := false;
+BEGIN
+  -- Serializable writers that read the list would fail each other.
+  IF current_setting('transaction_isolation') <> 'serializable' THEN
+    _known := EXISTS (SELECT FROM ${state}.direct_writers WHERE (who, day) = (_who, _day));
+  END IF;
+  IF NOT _known THEN
+    IF NOT pg_try_advisory_xact_lock(${writerLocks}, hashtext(${dataset} || _who)) THEN
+      RETURN false;
+    END IF;
+    BEGIN
+      INSERT INTO ${state}.direct_writers VALUES (_who, _day) ON CONFLICT DO NOTHING;
+    EXCEPTION WHEN serialization_failure THEN
+      -- It is there, though this snapshot does not show it.
+      NULL;
+    END;
+  END IF;
+  RETURN set_config(${recorded}, ${code}.writer_today(), false) IS NOT NULL;
+END $switchback$;
+
+CREATE FUNCTION ${code}.tell_port_of_index() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  PERFORM ${code}.tell_port(${feed}.ticket()::json);
+  RETURN set_config(${toldOfIndex}, 'on', true) IS NOT NULL;
+END $switchback$;
+
+-- Each of our triggers begins with this. A body of this kind is bound to its operators now, and the planner puts it in line.
+CREATE FUNCTION ${code}.note_writer() RETURNS boolean RETURN CASE
+  WHEN ${code}.is_port() THEN
+    current_setting(${toldOfIndex}, true) = 'on' OR to_regnamespace(${feedName}) IS NULL OR ${code}.tell_port_of_index()
+  ELSE current_setting(${recorded}, true) = ${code}.writer_today() OR ${code}.is_agent() OR ${code}.is_wrapper()
+    OR ${code}.record_direct_writer() END;
+
+-- name: in_a_move
+-- Its row in the list shows only once it has committed, and its lock until then.
+CREATE FUNCTION ${code}.list_writer(_who text) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _lately timestamptz := clock_timestamp() - interval '1 second';
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${unwrappedLock});
+  -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
+  IF current_setting('transaction_isolation') = 'serializable'
+     OR NOT EXISTS (SELECT FROM ${move}.writers WHERE at > _lately AND who = _who) THEN
+    INSERT INTO ${move}.writers VALUES (_who, clock_timestamp());
+  END IF;
+END $switchback$;
+
+-- Refuses a write of these slices that nobody would see into both stores, and tells whoever is to wait for that.
+CREATE FUNCTION ${code}.admit_writer(_open ${move}.fences[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _link record;
+  _told text := coalesce(current_setting(${told}, true), '');
+  _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '';
+BEGIN
+  FOR _link IN SELECT link, min(epoch) AS epoch FROM unnest(_open) WHERE NOT alone GROUP BY link LOOP
+    IF NOT ${isOld} THEN
+      IF (CASE WHEN ${code}.is_port() THEN current_setting('switchback.dataset', true) = ${dataset}
+               ELSE _is_own END) IS NOT TRUE THEN
+        RAISE SQLSTATE 'SB421' USING
+          MESSAGE = format('switchback: until contract, SQL may write %s in this store only through the port, under that name', ${dataset}),
+          HINT = 'Connect to a router''s SQL port, with the dataset as the database.';
+      END IF;
+    ELSIF ${code}.is_port() THEN
+      IF strpos(_told, format('<%s>', _link.link)) = 0 THEN
+        _told := set_config(${told}, format('%s<%s>', _told, _link.link), true);
+        PERFORM ${code}.tell_port(json_build_object('layout', (SELECT layout FROM ${state}.state), 'parts', json_build_array(
+          json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[${buckets}])))));
+      END IF;
+    ELSIF ${code}.is_agent() THEN
+      IF NOT _is_own AND _told = '' THEN
+        _told := set_config(${told}, 'on', true);
+        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
+      END IF;
+    ELSIF ${code}.is_wrapper() OR _is_own THEN
+      IF NOT _is_own AND _told = '' THEN
+        _told := set_config(${told}, 'on', true);
+        PERFORM set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
+      END IF;
+    ELSIF ${portOnly} THEN
+      RAISE SQLSTATE 'SB421' USING
+        MESSAGE = format('switchback: %s is moving, and this write would be acknowledged with one copy', ${dataset}),
+        HINT = 'Connect to a router''s SQL port, with the dataset as the database.';
+    ELSE
+      PERFORM ${code}.list_writer(${code}.writer_name());
+    END IF;
+  END LOOP;
+END $switchback$;

@@ -1,0 +1,197 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What a store tells the sessions of the routers' SQL port, and how its steps wait for them. */
+class GateTest {
+    private static final String SCHEMA = """
+            CREATE TYPE mood AS ENUM ('fine');
+            CREATE TABLE people (id integer PRIMARY KEY, n integer NOT NULL DEFAULT 0);
+            INSERT INTO people VALUES (1), (2), (3)""";
+    private static final JsonNode PEOPLE = Json.MAPPER.readTree("{\"people\": [\"id\"]}");
+
+    @Test
+    void outsideAMoveOnlyAnIndexAsksForSettling() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt();
+                PortSession port = new PortSession(rig.database, "main")) {
+            assertThat(port.enter().get("links")).isEmpty();
+            assertThat(port.begin().run("UPDATE people SET n = 1; COMMIT").notes())
+                    .isEmpty();
+
+            Indexed.feed(rig);
+
+            assertThat(port.begin()
+                            .run("UPDATE people SET n = 2; UPDATE people SET n = 3; COMMIT")
+                            .notes())
+                    .singleElement()
+                    .satisfies(note ->
+                            assertThat(note.at("/ticket/parts/0/epochs")).hasSize(16));
+            assertThat(port.begin().run("TABLE people; COMMIT").notes()).isEmpty();
+        }
+    }
+
+    @Test
+    void enteringNamesTheUsersTypesAndNeitherTablesNorOurs() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt()) {
+            String types = rig.database
+                    .texts("SELECT type_names FROM switchbacksql_" + Fixtures.DATASET + ".enter('main', 0)")
+                    .getFirst();
+
+            assertThat(Json.MAPPER.readTree(types).values())
+                    .map(hex -> new String(HexFormat.of().parseHex(hex.asString()), StandardCharsets.UTF_8))
+                    .containsExactlyInAnyOrder("public.mood", "public._mood");
+        }
+    }
+
+    @Test
+    void aStoreThatIsAnotherShardsOrHasRestartedCannotBeEntered() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt();
+                PortSession astray = new PortSession(rig.database, "other");
+                PortSession port = new PortSession(rig.database, "main")) {
+            assertFails(astray::enter, "SB400");
+
+            rig.database.alter("DELETE FROM switchback_" + Fixtures.DATASET + ".boot");
+
+            assertFails(port::enter, "SB421");
+        }
+    }
+
+    @Test
+    void aMoveTurnsTheGateAtItsStartAndAtEachHandoff() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE);
+                PortSession port = new PortSession(move.old, "main")) {
+            port.enter();
+            move.start().fill();
+            assertTurned(port);
+            assertThat(port.enter().at("/links/0/open").asBoolean()).isTrue();
+            assertThat(port.enter().at("/links/0/alone").asBoolean()).isFalse();
+
+            move.cutOver();
+            assertTurned(port);
+            assertThat(port.enter().at("/links/0/open").asBoolean()).isFalse();
+
+            try (PortSession there = new PortSession(move.next.getFirst(), "next")) {
+                assertThat(there.enter().at("/links/0/open").asBoolean()).isTrue();
+                move.rollBack();
+                assertTurned(there);
+            }
+        }
+    }
+
+    @Test
+    void aHandoffWaitsForATransactionThatHasYetToWriteButNotForADump() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                PortSession port = new PortSession(move.old, "main");
+                Connection dump = move.old.connectApplication()) {
+            move.stopAgent();
+            String gate = port.enter().get("gate").asString();
+            Database.execute(dump, "BEGIN; SELECT pg_get_viewdef('" + gate + "'::regclass); TABLE people");
+            move.old.alter("BEGIN; LOCK " + gate + " IN ACCESS SHARE MODE");
+            int pid =
+                    Integer.parseInt(port.begin("ISOLATION LEVEL SERIALIZABLE").text("SELECT pg_backend_pid()"));
+            Runnable close = () -> move.side(true)
+                    .fences()
+                    .close(Collections.nCopies(16, new Epoch(1000)), new LockAttempt(0, Duration.ofMillis(50)));
+
+            assertThatThrownBy(close::run)
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            e -> assertThat(e.holders()).map(Holder::pid).containsExactly(pid));
+
+            port.run("UPDATE people SET n = 1; COMMIT");
+            close.run();
+            assertTurned(port);
+        }
+    }
+
+    @Test
+    void aReaderIsToldOfOthersWritesThatTheNewStoreLacks() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                PortSession writer = new PortSession(move.old, "main");
+                PortSession reader = new PortSession(move.old, "main")) {
+            move.stopAgent();
+            writer.begin().run("UPDATE people SET n = 1 WHERE id = 1; UPDATE people SET n = 1 WHERE id = 2");
+            assertThat(writer.notes())
+                    .singleElement()
+                    .matches(note -> note.at("/ticket/parts/0/shard").asInt() == 0);
+            assertThat(List.of(writer.call("unsettled('{0}')"), reader.call("unsettled('{0}')")))
+                    .containsOnly("f");
+
+            writer.run("COMMIT");
+
+            assertThat(reader.call("unsettled('{0}')")).isEqualTo("t");
+            assertThat(reader.call("unsettled('{1}')")).isEqualTo("f");
+        }
+    }
+
+    @Test
+    void aDeferredTriggersWriteOfAnotherMovingDatasetIsToldAtTheCommit() throws SQLException {
+        try (MoveRig move =
+                        new MoveRig(SCHEMA + """
+                ; CREATE TABLE payroll (id integer PRIMARY KEY);
+                CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE people SET n = n + 1; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER pay AFTER INSERT ON payroll INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pay()""", PEOPLE).refusingDirectSql().start();
+                Rig payroll = new Rig(move.old, "payroll", Json.MAPPER.readTree("{\"payroll\": [\"id\"]}")).adopt();
+                PortSession port = new PortSession(payroll.database, "main", "payroll")) {
+            assertThat(port.begin().run("INSERT INTO payroll VALUES (1)").notes())
+                    .isEmpty();
+
+            assertThat(port.run("COMMIT").notes())
+                    .map(note -> note.get("dataset").asString())
+                    .containsExactly(Fixtures.DATASET);
+        }
+    }
+
+    @Test
+    void aSnapshotFromBeforeARewriteCannotCommit() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt();
+                PortSession port = new PortSession(rig.database, "main")) {
+            port.begin("ISOLATION LEVEL REPEATABLE READ").run("SELECT 1");
+            assertThat(port.call("before_commit()")).isEqualTo("t");
+
+            rig.database.alter("ALTER TABLE people ALTER n TYPE integer USING n + 0");
+
+            assertThat(port.text("SELECT count(*) FROM people")).isEqualTo("0");
+            assertFails(() -> port.call("before_commit()"), "40001");
+        }
+    }
+
+    @Test
+    void anEventTriggerThatForbidsRenamingDoesNotStopTheWayBack() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill().cutOver()) {
+            move.next.getFirst().alterAsSuperuser("""
+                    CREATE FUNCTION frozen() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''frozen''; END';
+                    CREATE EVENT TRIGGER frozen ON ddl_command_start WHEN TAG IN ('ALTER SCHEMA') EXECUTE FUNCTION frozen()""");
+
+            move.rollBack();
+
+            move.old.write("UPDATE people SET n = 1");
+        }
+    }
+
+    private static void assertTurned(PortSession port) throws SQLException {
+        assertFails(port::begin, "3F000");
+        port.run("ROLLBACK");
+    }
+
+    static void assertFails(ThrowingCallable call, String sqlState) {
+        assertThatThrownBy(call).hasFieldOrPropertyWithValue("SQLState", sqlState);
+    }
+}
