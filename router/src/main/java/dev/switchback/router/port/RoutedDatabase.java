@@ -2,8 +2,10 @@ package dev.switchback.router.port;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.RoutingTable;
@@ -17,11 +19,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One database name, which is looked up afresh each time, since a move that starts or ends numbers the links anew. */
 record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implements Database {
+    private static final String NO_SUCH_DATABASE = "3D000";
+
+    static RoutedDatabase named(String name, RoutedDatabases.Shared shared) {
+        return new RoutedDatabase(orRefused(() -> DatabaseName.parse(name)), shared);
+    }
+
     private static final String NOT_NOW = "57P03";
     private static final long SHORTEST_PAUSE_MILLIS = 3;
     private static final long LONGEST_PAUSE_MILLIS = 20;
@@ -35,7 +44,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     public Destination destination() {
         RoutingTable table = shared.cluster().routes();
         DatasetRoutes routes = routesIn(table);
-        List<Destination> all = name.links(routes.slicing()).stream()
+        List<Destination> all = links(routes).stream()
                 .map(link -> destinationOf(table, routes, link))
                 .distinct()
                 .toList();
@@ -55,8 +64,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         DatasetRoutes routes = shared.cluster().routes().datasets().get(dataset());
         CompletableFuture<?> news = routes == null || routes.slicing().target() == null
                 ? new CompletableFuture<>()
-                : shared.questions()
-                        .learnRoutes(dataset(), name.links(routes.slicing()).getFirst());
+                : shared.questions().learnRoutes(dataset(), links(routes).getFirst());
         return news.thenCompose(_ -> leadsTo(tried)
                         ? new CompletableFuture<>()
                                 .completeOnTimeout(true, SHORTEST_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
@@ -108,7 +116,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         if (routes.slicing().target() == null) {
             return admission.links();
         }
-        List<Integer> wanted = name.links(routes.slicing());
+        List<Integer> wanted = links(routes);
         List<Admission.LinkState> found = admission.links().stream()
                 .filter(link -> wanted.contains(link.link()))
                 .toList();
@@ -117,7 +125,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
 
     /** A handoff is over in a moment, and is waited for. */
     private void refuseIfLasting(DatasetRoutes routes, Destination store) {
-        for (int link : name.links(routes.slicing())) {
+        for (int link : links(routes)) {
             List<LayoutName> serving = authoritiesOf(routes, link);
             if (serving.size() > 1) {
                 throw new SqlRefusal(
@@ -179,9 +187,20 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         }
         DatasetRoutes routes = table.datasets().get(dataset());
         if (routes == null) {
-            throw new SqlRefusal(
-                    DatabaseName.NO_SUCH_DATABASE, "no dataset named \"" + dataset() + "\" has been adopted");
+            throw new SqlRefusal(NO_SUCH_DATABASE, "no dataset named \"" + dataset() + "\" has been adopted");
         }
         return routes;
+    }
+
+    private List<Integer> links(DatasetRoutes routes) {
+        return orRefused(() -> name.links(routes.slicing()));
+    }
+
+    private static <T> T orRefused(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (ProblemException badName) {
+            throw new SqlRefusal(NO_SUCH_DATABASE, badName.problem().detail());
+        }
     }
 }

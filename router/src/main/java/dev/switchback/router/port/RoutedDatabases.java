@@ -19,7 +19,7 @@ public final class RoutedDatabases implements Databases {
 
     @Override
     public Database named(String name) {
-        Database database = new RoutedDatabase(DatabaseName.parse(name), shared);
+        Database database = RoutedDatabase.named(name, shared);
         var _ = database.destination();
         return database;
     }
