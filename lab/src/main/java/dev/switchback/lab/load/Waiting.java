@@ -10,12 +10,18 @@ public final class Waiting {
     private Waiting() {}
 
     public static void until(String what, Duration limit, BooleanSupplier condition) {
+        until(what, limit, POLL, condition);
+    }
+
+    /** Asks less often as the wait grows, since each question to the controllers is an entry in their log. */
+    public static void until(String what, Duration limit, Duration slowestPoll, BooleanSupplier condition) {
         long start = System.nanoTime();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - start > limit.toNanos()) {
+            long waitedNanos = System.nanoTime() - start;
+            if (waitedNanos > limit.toNanos()) {
                 throw new IllegalStateException("waited " + limit.toSeconds() + " s in vain until " + what);
             }
-            sleep(POLL);
+            sleep(Duration.ofNanos(Math.clamp(waitedNanos / 10, POLL.toNanos(), slowestPoll.toNanos())));
         }
     }
 

@@ -31,6 +31,7 @@ abstract class Scenario {
     static final int DIFFERENCES = 4;
     static final String[] CONTROLLERS = {"controller-0", "controller-1", "controller-2"};
 
+    private static final Duration SLOWEST_POLL = Duration.ofMillis(200);
     private static final AtomicInteger MIGRATIONS = new AtomicInteger();
 
     /** A cluster remembers its ended migrations, so each scenario has a name of its own. */
@@ -66,7 +67,7 @@ abstract class Scenario {
     }
 
     static void await(String what, BooleanSupplier condition) {
-        Waiting.until(what, PATIENCE, condition);
+        Waiting.until(what, PATIENCE, SLOWEST_POLL, condition);
     }
 
     static CompletableFuture<Void> inBackground(Runnable work) {
