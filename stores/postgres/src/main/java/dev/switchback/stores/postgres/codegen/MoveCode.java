@@ -39,7 +39,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     static Scope scope(Scope base, Keys keys, Move move) {
         String placement = "k.k" + (keys.slicing().column() + 1);
         List<String> sequences = move.transplant().sequenceNames();
-        return withFloor(base, keys.names())
+        return CommitCode.addTo(withFloor(base, keys.names()), keys.names())
                 .with("fences", keys.names().move() + ".fences")
                 .with("fenceIsValid", base.render("move/move_fences#is_valid"))
                 .with("sliceOfK", move.sliceOf(placement))
@@ -129,6 +129,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 + "\n" + scope.render("move/move_steps#functions")
                 + "\n" + scope.render("move/move_landing#functions")
                 + "\n" + scope.render("move/move_held_back#functions")
+                + "\n" + CommitCode.functions(scope)
                 + "\n" + scope.with("everyRow", layouts.everyRow()).render("move/move_partitions#functions");
     }
 
@@ -159,7 +160,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
                 .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
                 .with("versionsName", Sql.literal(names.state() + ".versions"))
-                .with("placesName", Sql.literal(names.move() + ".places"))
                 .with("hashOfT", hash())
                 .with("hashesBetween", keys.between(hash(), records, keyFields, inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.jdbc;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -31,6 +32,7 @@ public final class Session implements AutoCloseable {
     private final Standbys standbys;
     private final OtherMoves otherMoves = new OtherMoves();
     private ConfirmedReads.@Nullable Seen seen;
+    private @Nullable Envelope envelope;
     private boolean began;
     private boolean watchesRoom;
     private boolean keepsItsPlace;
@@ -82,6 +84,55 @@ public final class Session implements AutoCloseable {
     public void commit(String lastStatements) {
         // A plan's SQL may have hidden the warning that Standbys looks for.
         execute(lastStatements + "\nSET LOCAL client_min_messages = warning; COMMIT");
+        began = false;
+    }
+
+    /**
+     * What goes around one query, in its round trip and in a transaction that stays open.
+     *
+     * @param first one query
+     * @param last statements that end with a query of one row
+     */
+    public record Envelope(String first, String last, Row<?> readerOfLast) {}
+
+    /** The next {@link #query} begins a transaction, as {@link #begin} does, and goes out in this. */
+    public void enclose(Envelope next) {
+        envelope = next;
+    }
+
+    public boolean hasBegun() {
+        return began;
+    }
+
+    /** Another transaction takes its place, or a pooler would give the server session to someone who waits for this one's rows. */
+    public void prepare(String name) {
+        execute("SET LOCAL client_min_messages = warning; PREPARE TRANSACTION " + Sql.literal(name) + "; BEGIN");
+    }
+
+    /** Ends the open transaction, and then a prepared one, in the same server session. */
+    public void finishPrepared(String name, boolean commits) {
+        execute(finishing(name, commits));
+        began = false;
+    }
+
+    /** The same for one that another session has prepared. Only its role may finish it. */
+    public void finishPreparedAs(String role, String name, boolean commits) {
+        try {
+            execute("SET ROLE " + role + "; " + finishing(name, commits) + "; RESET ROLE");
+        } catch (StoreException e) {
+            execute("ROLLBACK; RESET ROLE");
+            throw e;
+        } finally {
+            began = false;
+        }
+    }
+
+    private static String finishing(String name, boolean commits) {
+        return "COMMIT; " + (commits ? "COMMIT" : "ROLLBACK") + " PREPARED " + Sql.literal(name);
+    }
+
+    public void rollBack(String lastStatements) {
+        execute(lastStatements + "\nROLLBACK");
         began = false;
     }
 
@@ -143,13 +194,34 @@ public final class Session implements AutoCloseable {
     }
 
     public <T> List<T> query(String sql, Row<T> reader, @Nullable Object... parameters) {
+        Envelope around = envelope;
+        envelope = null;
+        if (around == null) {
+            return query(sql, parameters, statement -> readAll(resultOf(sql, statement), reader));
+        }
+        began = true;
+        return query(opening("") + around.first() + ";\n" + sql + ";\n" + around.last(), parameters, statement -> {
+            List<ResultSet> results = new ArrayList<>();
+            while (statement.getMoreResults(Statement.KEEP_CURRENT_RESULT) || statement.getUpdateCount() >= 0) {
+                Optional.ofNullable(statement.getResultSet()).ifPresent(results::add);
+            }
+            readAll(results.removeLast(), around.readerOfLast());
+            return readAll(results.getLast(), reader);
+        });
+    }
+
+    private interface Reading<T> {
+        T from(Statement executed) throws SQLException;
+    }
+
+    private <T> T query(String sql, @Nullable Object[] parameters, Reading<T> reading) {
         return run(sql, text -> {
             try (PreparedStatement statement = connection.prepareStatement(text)) {
                 for (int i = 0; i < parameters.length; i++) {
                     statement.setObject(i + 1, parameters[i]);
                 }
                 send(statement, statement::execute);
-                return readAll(resultOf(sql, statement), reader);
+                return reading.from(statement);
             }
         });
     }

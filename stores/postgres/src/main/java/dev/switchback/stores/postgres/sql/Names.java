@@ -17,6 +17,7 @@ public record Names(String dataset, String state, String code) {
     private static final int UNWRAPPED_LOCKS = 0x53574205;
     private static final int GATE_LOCKS = 0x53574220;
     private static final int WRITER_LOCKS = 0x53574221;
+    private static final int SLOT_LOCKS = 0x53574211;
     private static final int FIRST_LINK_LOCK = 0x53580000;
 
     public static Names of(String dataset) {
@@ -78,6 +79,7 @@ public record Names(String dataset, String state, String code) {
                 .with("sql", sql())
                 .with("sqlName", Sql.literal(sql()))
                 .with("buildLock", BUILD_LOCKS + ", " + lock)
+                .with("slotLocks", SLOT_LOCKS)
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)

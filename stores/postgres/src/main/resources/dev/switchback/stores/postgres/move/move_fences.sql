@@ -97,7 +97,7 @@ BEGIN
   PERFORM ${code}.require_valid(_link);
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
-    PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer);
+    PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.empty_slots(_link);
   END IF;
 END $switchback$;
 

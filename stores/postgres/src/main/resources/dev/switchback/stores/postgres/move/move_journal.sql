@@ -50,6 +50,9 @@ BEGIN
   IF NOT FOUND THEN
     RETURN false;
   END IF;
+  IF ${isOld} THEN
+    PERFORM ${code}.trim_decisions(_link, _in_old);
+  END IF;
   _forgotten := CASE WHEN ${isOld} THEN _in_old ELSE _in_new END - greatest(_least_kept, (SELECT reltuples::bigint FROM pg_class WHERE oid = ${versionsName}::regclass));
   DELETE FROM ${move}.journal WHERE link = _link AND place <= _forgotten;
   IF FOUND THEN

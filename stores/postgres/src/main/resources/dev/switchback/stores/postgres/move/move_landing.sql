@@ -23,10 +23,29 @@ BEGIN
   _ignored := pg_advisory_xact_lock(${linkLocks} + _link);
 END $switchback$;
 
-CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- Says how many of the versions were higher than the ones here.
+CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS integer LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _raised integer;
 BEGIN
-  INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
-  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
+  INSERT INTO ${state}.versions AS v SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
+  WHERE (v.epoch, v.counter) < (excluded.epoch, excluded.counter);
+  GET DIAGNOSTICS _raised = ROW_COUNT;
+  RETURN _raised;
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_fit(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _item ${code}.item;
+BEGIN
+  FOREACH _item IN ARRAY _items LOOP
+    IF _item.unfit THEN
+      RAISE check_violation USING MESSAGE = CASE WHEN _item.record::text IS NULL
+        THEN 'it has a value that a type of this store lacks, which amend may give it'
+        ELSE 'its rows hold something that the record cannot tell exactly' END;
+    END IF;
+  END LOOP;
 END $switchback$;
 
 -- Those with a trigger of the user's that only this store has, and that so fires for a landing.
@@ -147,8 +166,7 @@ BEGIN
   SELECT array_agg(key), array_agg(record), bool_or(unfit), bool_and(unit < 0), CASE WHEN ${isOld} AND min(unit) < max(unit) THEN ${code}.ties() END
   INTO _keys, _records, _unfit, _routed, _ties FROM unnest(_items);
   IF _unfit THEN
-    RAISE check_violation USING MESSAGE = CASE WHEN EXISTS (SELECT FROM unnest(_items) WHERE unfit AND record::text IS NULL)
-      THEN 'it has a value that a type of this store lacks, which amend may give it' ELSE 'its rows hold something that the record cannot tell exactly' END;
+    PERFORM ${code}.require_fit(_items);
   END IF;
   IF ${isOld} AND EXISTS (SELECT FROM ${move}.refused) THEN
     SELECT r.reason INTO _reason FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k,

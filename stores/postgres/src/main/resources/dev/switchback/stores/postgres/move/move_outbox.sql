@@ -92,7 +92,10 @@ BEGIN
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
-  IF NOT ${isOld} THEN
+  IF NOT ${isOld} AND coalesce(current_setting(${writer}, true), '') = '' THEN
+    PERFORM ${code}.note_written(_keys);
+    RETURN;
+  ELSIF NOT ${isOld} THEN
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
     IF current_setting(${writer}, true) = 'group' THEN
       RAISE lock_not_available USING MESSAGE = 'a write whose triggers write records needs a transaction of its own';

@@ -18,6 +18,16 @@ BEGIN
   WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
 END $switchback$;
 
+-- For landings that run side by side, which would queue for the link's row if each had a higher value to note.
+CREATE FUNCTION ${code}.note_sequences_ahead(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (SELECT FROM ${move}.links, unnest(peer_sequences, _peer) s(known, told)
+             WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
+    PERFORM ${code}.note_sequences(
+      _link, ARRAY(SELECT _peer[n] + least(1000, greatest(most - _peer[n], 0) / 256) FROM ${code}.blocks() ORDER BY n));
+  END IF;
+END $switchback$;
+
 -- The new store may serve from now on, so its block counts as used even if no record tells of it.
 CREATE FUNCTION ${code}.note_blocks_opened(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN

@@ -1,0 +1,35 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** Fills in the templates of the commit after a move's cutover: move_seal.sql, move_slots.sql and move_decisions.sql. */
+public final class CommitCode {
+    private static final String GUARD = "switchback_unsealed_";
+
+    /** How long a sealed transaction may wait for a small landing. That may itself wait 3 s for another move. */
+    private static final int HOLD_MILLIS = 4_000;
+
+    private CommitCode() {}
+
+    public static Scope addTo(Scope scope, Names names) {
+        return scope.with("held", names.setting("held"))
+                .with("sealedIn", names.setting("sealed_in"))
+                .with("gapsName", Sql.literal(names.move() + ".gaps"))
+                .with("placesName", Sql.literal(names.move() + ".places"))
+                .with("preparedPrefix", Sql.literal("switchback:" + names.dataset() + ":"))
+                .with("anyGuard", Sql.literal(GUARD))
+                .with("guard", Sql.literal(GUARD + (names.dataset().hashCode() & Integer.MAX_VALUE)))
+                .with("holdMillis", HOLD_MILLIS)
+                .with("runOfServer", scope.render("move/move_slots#run_of_server"));
+    }
+
+    static String functions(Scope scope) {
+        return String.join(
+                "\n",
+                scope.render("move/move_decisions#functions"),
+                scope.render("move/move_slots#functions"),
+                scope.render("move/move_seal#functions"));
+    }
+}

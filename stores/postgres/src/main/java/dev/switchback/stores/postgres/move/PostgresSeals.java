@@ -1,0 +1,142 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Seals;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.codegen.CommitCode;
+import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Calls the functions of move_slots.sql. The place of a lost transaction is its slot, and that of a prepared one the server's run. */
+final class PostgresSeals implements Seals {
+    /** It does not exist, or it is busy. */
+    private static final Set<String> FINISHED_BY_ANOTHER = Set.of("42704", "55000");
+
+    private final Site site;
+    private final int link;
+    private final Scope scope;
+    private final String look;
+    private final String fences;
+
+    PostgresSeals(Site site, int link) {
+        this.site = site;
+        this.link = link;
+        scope = CommitCode.addTo(site.names().scope(), site.names());
+        look = scope.render("move/move_slots#look");
+        fences = scope.render("move/move_slots#fences");
+    }
+
+    @Override
+    public String pass() {
+        try (Session session = session()) {
+            return session.texts(scope.fill("SELECT pass FROM ${move}.pass")).getFirst();
+        }
+    }
+
+    @Override
+    public InFlight look() {
+        try (Session session = session()) {
+            List<Unfinished> transactions =
+                    Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
+            if (!transactions.isEmpty()) {
+                site.server().noteWritesOnTheirWay();
+            }
+            return session.query(fences, row -> inFlight(row, transactions), link).getFirst();
+        }
+    }
+
+    private static Unfinished unfinished(ResultSet row) throws SQLException {
+        State state = State.valueOf(row.getString(3));
+        return new Unfinished(
+                new Seal(new Epoch(row.getLong(1)), row.getLong(2), List.of()),
+                state,
+                Duration.ofMillis(row.getLong(4)),
+                row.getString(state == State.PREPARED ? 6 : 5));
+    }
+
+    private static InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
+        List<Epoch> epochs = Parcels.epochs(row, 2);
+        if (row.getBoolean(4) && !epochs.isEmpty()) {
+            throw StoreException.notReady("writes that an earlier release took have yet to settle");
+        }
+        return new InFlight(new Epoch(row.getLong(1)), epochs, transactions, row.getLong(3));
+    }
+
+    @Override
+    public void finish(Unfinished prepared, boolean landed) {
+        record Preparer(String name, String role) {}
+        Seal seal = prepared.seal();
+        try (Session session = session()) {
+            // In this very session, since a restore may revive a transaction for which the answer no longer holds.
+            session.begin("")
+                    .query(
+                            scope.render("move/move_slots#preparer"),
+                            row -> new Preparer(row.getString(1), row.getString(2)),
+                            link,
+                            seal.run().value(),
+                            seal.transaction(),
+                            prepared.place())
+                    .forEach(preparer -> session.finishPreparedAs(preparer.role(), preparer.name(), landed));
+        } catch (StoreException e) {
+            if (!FINISHED_BY_ANOTHER.contains(e.code())) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public void rollForward(Unfinished lost, Iterable<Parcel> records) {
+        try (Session session = session()) {
+            session.begin("");
+            for (Parcel parcel : records) {
+                call(session, "roll_forward(?, ?, ?, ?, " + Parcels.ARGUMENT + ")", lost, parcel)
+                        .ifPresent(reason -> {
+                            throw new StoreException(StoreException.Kind.REJECTED, "misfit", reason, null);
+                        });
+            }
+            session.commit("");
+        }
+    }
+
+    @Override
+    public void release(Unfinished lost, boolean rolledForward) {
+        try (Session session = session()) {
+            call(session, "release_slot(?, ?, ?, ?, ?)", lost, rolledForward);
+        }
+    }
+
+    @Override
+    public void askForReadmit(Unfinished lost) {
+        try (Session session = session()) {
+            call(session, "ask_for_readmit(?, ?, ?, ?)", lost);
+        }
+    }
+
+    private Optional<String> call(Session session, String function, Unfinished lost, Object... more) {
+        List<Object> values = new ArrayList<>(
+                List.of(link, lost.seal().run().value(), lost.seal().transaction(), Integer.valueOf(lost.place())));
+        values.addAll(List.of(more));
+        return session.query(
+                        scope.fill("SELECT ${code}." + function),
+                        row -> Optional.ofNullable(row.getString(1)),
+                        Parcels.parameters(values.toArray()))
+                .getFirst();
+    }
+
+    /** Writers wait for an orphan's rows, and behind a pooler they could hold every session. */
+    private Session session() {
+        return site.server().awaitedCourier();
+    }
+}

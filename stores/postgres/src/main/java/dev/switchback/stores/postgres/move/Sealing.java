@@ -1,0 +1,86 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.protocol.data.Sealed;
+import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Held;
+import dev.switchback.stores.postgres.codegen.CommitCode;
+import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Holds an agent's own writes in the new store open, seals them by move_seal.sql, and has the committer end them. */
+public final class Sealing implements Ending {
+    private final Committer committer;
+    private final String begin;
+    private final String seal;
+    private final String unseal;
+
+    public Sealing(Names names, Committer committer) {
+        this.committer = committer;
+        Scope scope = CommitCode.addTo(names.scope(), names);
+        begin = scope.render("move/move_seal#begin_held");
+        seal = scope.render("move/move_seal#seal_held");
+        unseal = scope.fill("SELECT ${code}.unseal();");
+    }
+
+    @Override
+    public <T> T of(Session session, Supplier<T> query) {
+        List<Transaction> sealed = new ArrayList<>(1);
+        session.enclose(new Session.Envelope(begin, seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
+        T answer = query.get();
+        if (sealed.isEmpty()) {
+            session.commit("");
+        } else {
+            Transaction transaction = sealed.getFirst();
+            if (transaction.preparedAs() != null) {
+                session.prepare(transaction.preparedAs());
+            }
+            committer.commit(transaction);
+        }
+        return answer;
+    }
+
+    private Transaction read(Session session, ResultSet row) throws SQLException {
+        List<Epoch> stamps = Stream.of(row.getString("stamps").split(","))
+                .map(stamp -> new Epoch(Long.parseLong(stamp)))
+                .toList();
+        return new Transaction(
+                session,
+                new Sealed(
+                        new Seal(new Epoch(row.getLong("run")), row.getLong("xid"), stamps),
+                        List.of(Base64.getEncoder().encodeToString(row.getBytes("parcel")))),
+                row.getString("prepare_as"),
+                unseal);
+    }
+
+    private record Transaction(Session session, Sealed sealed, @Nullable String preparedAs, String unseal) implements Held {
+        @Override
+        public void commit() {
+            if (preparedAs == null) {
+                session.commit("");
+            } else {
+                session.finishPrepared(preparedAs, true);
+            }
+        }
+
+        @Override
+        public void rollBack() {
+            if (preparedAs == null) {
+                session.rollBack(unseal);
+            } else {
+                session.finishPrepared(preparedAs, false);
+            }
+        }
+    }
+}

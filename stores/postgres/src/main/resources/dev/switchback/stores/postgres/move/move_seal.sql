@@ -1,0 +1,194 @@
+-- Until contract the new store commits no write of the dataset by itself. Whoever holds the transaction seals it, has the old store
+-- land the parcel, and only then commits. Nothing is ever undone, since a refusal is a plain rollback.
+
+-- name: functions
+CREATE FUNCTION ${code}.refuse_unsealed() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE feature_not_supported USING
+    MESSAGE = 'switchback: until contract, a write to this store commits only once the old store has it',
+    HINT = 'Connect through a router''s SQL port, and end the transaction with a plain COMMIT.';
+END $switchback$;
+
+-- An agent's first statement in a transaction that it will seal.
+CREATE FUNCTION ${code}.begin_held() RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN pg_catalog.set_config(${held}, ${code}.gaps(NULL)::pg_catalog.text, true);
+END $switchback$;
+
+-- Step 0 has all of a transaction's keys. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would
+-- a deferred trigger. Only the seal closes it.
+CREATE FUNCTION ${code}.note_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _link integer;
+  _ignored text;
+BEGIN
+  IF current_setting(${sealedIn}, true) <> '' THEN
+    RAISE feature_not_supported USING MESSAGE = 'switchback: a record was written after the transaction was sealed';
+  END IF;
+  FOR _link IN
+    WITH mirrored AS (
+      SELECT f.link, k.* FROM unnest(_keys) k,
+        LATERAL (SELECT link FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone OFFSET 0) f),
+    noted AS (
+      INSERT INTO ${code}.steps SELECT pg_current_xact_id()::text::bigint, 0, ${keyNames}, false FROM mirrored
+      ON CONFLICT DO NOTHING)
+    SELECT DISTINCT link FROM mirrored
+  LOOP
+    _ignored := ${code}.keep_to_link(_link);
+  END LOOP;
+  IF _link IS NOT NULL AND coalesce(current_setting(${held}, true), '') = '' THEN
+    IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
+      EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
+    END IF;
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_written() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+BEGIN
+  RETURN CASE WHEN _own IS NULL THEN false ELSE EXISTS (SELECT FROM ${code}.steps WHERE xid = _own) END;
+END $switchback$;
+
+-- For a transaction that has written no record. What it has written elsewhere may rest on any.
+CREATE FUNCTION ${code}.require_current(_gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences WHERE bucket = 0 AND NOT alone;
+  END IF;
+END $switchback$;
+
+-- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no longer in the
+-- catalog. A temporary table is lost with the session anyway.
+CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
+           OR c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
+END $switchback$;
+
+-- Only the role that prepared a transaction may finish it.
+CREATE FUNCTION ${code}.may_finish(_role name) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT pg_has_role(_role, CASE WHEN current_setting('server_version_num')::integer < 160000 THEN 'MEMBER' ELSE 'SET' END)
+$switchback$;
+
+-- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its very end.
+CREATE FUNCTION ${code}.must_prepare() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _role text := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
+                     WHEN ${code}.has_written_own_tables() THEN 'also writes other tables' END;
+BEGIN
+  IF _what IS NULL THEN
+    RETURN false;
+  END IF;
+  _what := format('switchback: until contract, a transaction that writes the dataset and %s must be prepared', _what);
+  IF current_setting('max_prepared_transactions') = '0' THEN
+    RAISE feature_not_supported USING MESSAGE = _what,
+      HINT = 'Set max_prepared_transactions on the new store''s servers, and restart them.';
+  ELSIF NOT ${code}.may_finish(_role) THEN
+    RAISE feature_not_supported USING MESSAGE = _what || ', and the agents could not finish one of this role''s',
+      HINT = format('In the new store, run GRANT %I TO %I.', _role, current_user);
+  END IF;
+  RETURN true;
+END $switchback$;
+
+-- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there is nothing
+-- to land. Nothing may fail once the slot is taken, or the link would wait for the resolver.
+CREATE FUNCTION ${code}.seal(_gaps bigint, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text,
+                             OUT prepare_as text, OUT parcel bytea)
+LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+  _keys ${code}.key[];
+  _steps ${code}.step[];
+  _links integer[];
+  _sealer bigint;
+  _packed ${code}.parcel;
+  _prepares boolean;
+  _cursor text;
+  _ignored text;
+BEGIN
+  IF NOT ${code}.has_written() THEN
+    _ignored := ${code}.require_current(_gaps);
+    RETURN;
+  END IF;
+  WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
+  SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
+         array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
+         array_agg(ROW(k.xid, step, ROW(${keyOfK}), rekeyed, ended, epoch, counter, record)::${code}.step)
+           FILTER (WHERE ended OR rekeyed)
+  INTO _keys, _links, _sealer, _steps FROM taken k;
+  seal.link := _links[1];
+  _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]));
+  FOR _cursor IN SELECT name FROM pg_cursors WHERE starts_with(name, ${anyGuard}) LOOP
+    IF _cursor <> ${guard} THEN
+      RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
+        MESSAGE = 'switchback: until contract, one transaction may not write two datasets that have moved here';
+    END IF;
+    EXECUTE format('CLOSE %I', _cursor);
+  END LOOP;
+  _prepares := ${code}.must_prepare();
+
+  IF cardinality(_keys) > 1 THEN
+    _ignored := ${code}.require_portable(_keys);
+  END IF;
+  _packed := ${code}.pack(seal.link, _keys, CASE WHEN cardinality(_keys) > 1 OR _steps IS NOT NULL
+                                                      OR current_setting(${writer}, true) IS DISTINCT FROM 'routed'
+                                                 THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
+            || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
+  run := (SELECT admitted_at FROM ${move}.links l WHERE l.link = seal.link);
+  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
+  seal.xid := _own + (_sealer - _own & 4294967295);
+  prepare_as := CASE WHEN _prepares THEN ${code}.prepared_name(seal.link, run, seal.xid) END;
+  _ignored := concat(
+    ${code}.note_changed(seal.link, _keys),
+    CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
+    -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
+    set_config('idle_in_transaction_session_timeout',
+               (${holdMillis} + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0) + length(parcel) / 2000)::text, true),
+    ${code}.take_slot(seal.link, CASE WHEN _prepares THEN -seal.xid ELSE seal.xid END, _gaps));
+END $switchback$;
+
+-- The port's statements. They run in the application's session.
+CREATE OR REPLACE FUNCTION ${sql}.seal(_gaps bigint, _pass text, OUT link text, OUT run text, OUT xid text,
+                                       OUT stamps text, OUT prepare_as text, OUT parcel bytea)
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    RETURN;
+  END IF;
+  IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass) AND ${code}.has_written() THEN
+    RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
+  END IF;
+  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps);
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${sql}.unseal() RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  PERFORM ${code}.unseal();
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${sql}.may_commit(_gaps bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  IF ${code}.has_written() THEN
+    RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
+  END IF;
+  PERFORM ${code}.require_current(_gaps);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit TO PUBLIC;
+
+-- name: begin_held
+SELECT ${code}.begin_held()
+
+-- name: seal_held
+SET CONSTRAINTS ALL IMMEDIATE;
+SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8)

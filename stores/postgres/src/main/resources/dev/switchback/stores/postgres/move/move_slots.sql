@@ -1,0 +1,190 @@
+-- How the new store notices a commit that it has lost. The old store may have taken that transaction, whose locks are gone, so the next
+-- writer would miss it. A sealed transaction therefore leaves its xid in a slot, where an aborted one stops the link's writers until
+-- the resolver has rolled it forward or found that it never landed.
+-- The xid is negated if the transaction prepares, since then it cannot be lost, and is 0 once there is no doubt. Slot 0 counts the
+-- slots that have been used. They mean something only in the run that wrote them, and each readmit empties them.
+
+-- name: functions
+CREATE FUNCTION ${code}.slot(_link integer, _number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
+  SELECT to_regclass(concat(${moveName}, '.slot_', _link, '_', _number))
+$switchback$;
+
+CREATE FUNCTION ${code}.in_slot(_link integer, _number integer) RETURNS bigint LANGUAGE sql AS $switchback$
+  SELECT coalesce(pg_sequence_last_value(${code}.slot(_link, _number)), 0)
+$switchback$;
+
+CREATE FUNCTION ${code}.is_lost(_xid bigint) RETURNS boolean LANGUAGE sql AS $switchback$
+  SELECT CASE WHEN _xid > 0 THEN pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted' ELSE false END
+$switchback$;
+
+-- How many commits the server has rolled forward. Any link's may have been read, so they share the count.
+CREATE FUNCTION ${code}.gaps(_link integer) RETURNS bigint LANGUAGE sql AS $switchback$
+  SELECT coalesce(pg_sequence_last_value(${gapsName}), 0)
+$switchback$;
+
+-- _gaps is from before the transaction's first read. The slots come first, since release counts a gap before it empties one.
+CREATE FUNCTION ${code}.require_none_missed(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _xid bigint;
+BEGIN
+  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
+    _xid := ${code}.in_slot(_link, _number);
+    IF ${code}.is_lost(_xid) THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
+        HINT = 'Retry the transaction.';
+    END IF;
+  END LOOP;
+  IF ${code}.gaps(_link) IS DISTINCT FROM _gaps THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
+      HINT = 'Retry the transaction.';
+  END IF;
+END $switchback$;
+
+-- The last act of a seal. A lost transaction has given up its slot's lock, so the check follows the locking.
+CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _number integer := 0;
+  _slot regclass;
+  _pauses integer := 0;
+  _ignored text;
+BEGIN
+  LOOP
+    _number := _number + 1;
+    _slot := ${code}.slot(_link, _number);
+    EXIT WHEN pg_try_advisory_xact_lock(${slotLocks}, _slot::integer);
+    IF _slot IS NULL THEN
+      _pauses := _pauses + 1;
+      IF _pauses > 500 THEN
+        RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
+          HINT = 'Retry the transaction.';
+      END IF;
+      _number := 0;
+      _ignored := pg_sleep(0.002);
+    END IF;
+  END LOOP;
+  -- A setval could lower it.
+  WHILE ${code}.in_slot(_link, 0) < _number LOOP
+    _ignored := nextval(${code}.slot(_link, 0));
+  END LOOP;
+  _ignored := ${code}.require_none_missed(_link, _gaps);
+  _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, _xid));
+END $switchback$;
+
+-- After the old store's no, and before the rollback. Any role can make that setting, but only a seal leaves its own xid in a slot.
+CREATE FUNCTION ${code}.unseal() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM setval(c.oid, 0) FROM pg_class c JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (${slotLocks}, c.oid, 2)
+  WHERE c.oid = nullif(current_setting(${sealedIn}, true), '')::oid AND c.relnamespace = ${moveName}::regnamespace
+    AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
+    AND NOT ${code}.is_lost(pg_sequence_last_value(c.oid));
+END $switchback$;
+
+-- The link is closed and reconciled, so it has every commit that the old store has.
+CREATE FUNCTION ${code}.empty_slots(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM setval(${code}.slot(_link, n), 0) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n
+  WHERE ${code}.slot(_link, n) IS NOT NULL;
+END $switchback$;
+
+CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT concat(${preparedPrefix}, _link, ':', _run, ':', _xid)
+$switchback$;
+
+-- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction goes from its
+-- slot to the prepared ones, so they are read in that order.
+CREATE FUNCTION ${code}.unfinished(_link integer)
+RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _run bigint;
+  _reconciling boolean;
+  _xids bigint[];
+BEGIN
+  SELECT admitted_at, reconciling INTO _run, _reconciling FROM ${move}.links
+  WHERE link = _link AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND NOT alone);
+  IF NOT _reconciling THEN
+    _xids := ARRAY(SELECT ${code}.in_slot(_link, n) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n);
+  END IF;
+  RETURN QUERY
+    WITH prepared AS (
+      SELECT split_part(gid, ':', -2)::bigint AS run, split_part(gid, ':', -1)::bigint AS xid,
+             (extract(epoch FROM clock_timestamp() - prepared) * 1000)::bigint AS millis
+      FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^[^:]*:[^:]*(:\d{1,18}){3}$'
+        AND starts_with(gid, concat(${preparedPrefix}, _link, ':'))),
+    slotted AS MATERIALIZED (
+      SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
+      WHERE s.xid <> 0)
+    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    UNION ALL
+    SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
+    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
+      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+END $switchback$;
+
+-- Whether it is still lost, as it then stays until this transaction ends.
+CREATE FUNCTION ${code}.lock_lost(_link integer, _run bigint, _xid bigint, _number integer) RETURNS boolean
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
+  IF ${code}.in_slot(_link, _number) <> _xid THEN
+    RETURN false;
+  END IF;
+  PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_link, _number)::integer);
+  RETURN EXISTS (SELECT FROM ${code}.unfinished(_link) u WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
+END $switchback$;
+
+-- It stores no misfit, since that would read as absent. What the transaction's triggers did is among the records.
+CREATE FUNCTION ${code}.roll_forward(_link integer, _run bigint, _xid bigint, _number integer, _parcel ${code}.parcel)
+RETURNS text LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _items ${code}.item[];
+BEGIN
+  IF NOT ${code}.lock_lost(_link, _run, _xid, _number) THEN
+    RETURN NULL;
+  END IF;
+  PERFORM set_config(${landing}, 'on', true);
+  _items := ARRAY(SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
+                  WHERE i.epoch > 0 AND NOT EXISTS (
+                    SELECT FROM ${state}.versions t
+                    WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
+  RETURN CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
+END $switchback$;
+
+-- In a transaction of its own, after that of the roll forward has committed.
+CREATE FUNCTION ${code}.release_slot(_link integer, _run bigint, _xid bigint, _number integer, _rolled_forward boolean)
+RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
+BEGIN
+  IF ${code}.lock_lost(_link, _run, _xid, _number) THEN
+    IF _rolled_forward THEN
+      PERFORM nextval(${gapsName});
+    END IF;
+    PERFORM setval(${code}.slot(_link, _number), 0);
+  END IF;
+END $switchback$;
+
+-- As a restart would, it leaves no transaction past the fences.
+CREATE FUNCTION ${code}.ask_for_readmit(_link integer, _run bigint, _xid bigint, _number integer) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(250);
+  IF ${code}.lock_lost(_link, _run, _xid, _number) THEN
+    UPDATE ${move}.fences SET boot = '' WHERE link = _link;
+  END IF;
+END $switchback$;
+
+-- name: look
+-- The function takes its snapshots later than this statement, and so the fences are read by another.
+SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
+
+-- name: fences
+SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
+       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0),
+       EXISTS (SELECT FROM ${move}.outbox o WHERE o.link = l.link)
+FROM ${move}.links l WHERE link = ?
+
+-- name: run_of_server
+concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT token FROM ${code}.running))
+
+-- name: preparer
+SELECT gid, quote_ident(owner) FROM pg_prepared_xacts
+WHERE gid = ${code}.prepared_name(?, ?, ?) AND ${runOfServer} = ?

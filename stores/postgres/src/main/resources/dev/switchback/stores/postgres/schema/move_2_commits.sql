@@ -1,0 +1,27 @@
+-- In the old store: its word on each sealed transaction of the new one. A restored server uses its xids again, but in a later run.
+CREATE TABLE ${move}.decisions (
+  link integer,
+  run bigint,
+  xid bigint,
+  place bigint,                           -- of the journal's row with its keys, or null for a no
+  reached boolean NOT NULL DEFAULT false, -- its landing wrote another moving dataset
+  PRIMARY KEY (link, run, xid));
+
+-- The rest is used in the new store. A seal gives whole records, so it asks for this, which only agents can read.
+CREATE TABLE ${move}.pass (pass text PRIMARY KEY);
+INSERT INTO ${move}.pass VALUES (md5(gen_random_uuid()::text || gen_random_uuid()::text));
+
+-- These outlive a rollback and are seen past every snapshot, which no table can offer. See move_slots.sql.
+CREATE SEQUENCE ${move}.gaps;
+DO $switchback$
+DECLARE
+  _name text;
+BEGIN
+  FOR _name IN
+    SELECT concat('slot_', link, '_', n)
+    FROM ${move}.move, ${move}.links, generate_series(0, greatest(16, 64 / (SELECT count(*) FROM ${move}.links))) n
+    WHERE NOT is_old
+  LOOP
+    EXECUTE format('CREATE SEQUENCE %s.%I MINVALUE -9223372036854775807', ${moveName}, _name);
+  END LOOP;
+END $switchback$;
