@@ -198,6 +198,13 @@ final class Database implements AutoCloseable {
         execute(owner, sql);
     }
 
+    /** Its prepared transactions, that is. It holds for the whole server, and gives the application nothing. */
+    void letAgentsFinishTheApplications() throws SQLException {
+        synchronized (server) {
+            alterAsSuperuser("GRANT application TO " + server.owner());
+        }
+    }
+
     void alterAsSuperuser(String sql) throws SQLException {
         try (Connection connection = connect(server, name, "postgres", server.superuserPassword())) {
             execute(connection, sql);

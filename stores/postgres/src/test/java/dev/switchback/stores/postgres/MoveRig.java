@@ -500,6 +500,17 @@ final class MoveRig implements AutoCloseable {
         return driver.openSide(orders, 0, isOld);
     }
 
+    /** Begins a transaction in the first new shard. */
+    HeldSession begin(String sql) throws SQLException {
+        HeldSession session = new HeldSession(next.getFirst(), link -> driver.openSide(orders, link, true));
+        try {
+            return session.run(sql);
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+
     int bucketOf(String key) {
         return slicing.sliceOf(List.of(key)).bucket();
     }

@@ -29,6 +29,7 @@ final class PostgresSeals implements Seals {
     private final Scope scope;
     private final String look;
     private final String fences;
+    private volatile boolean servesBehindPooler;
 
     PostgresSeals(Site site, int link) {
         this.site = site;
@@ -52,6 +53,10 @@ final class PostgresSeals implements Seals {
                     Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
             if (!transactions.isEmpty()) {
                 site.server().noteWritesOnTheirWay();
+            }
+            if (session.isPooled() && !servesBehindPooler) {
+                // From before the cutover, since by the first write after it the pool may be full.
+                servesBehindPooler = session.isTrue(scope.fill("SELECT built FROM ${move}.move"));
             }
             return session.query(fences, row -> inFlight(row, transactions), link).getFirst();
         }
@@ -137,6 +142,6 @@ final class PostgresSeals implements Seals {
 
     /** Writers wait for an orphan's rows, and behind a pooler they could hold every session. */
     private Session session() {
-        return site.server().awaitedCourier();
+        return servesBehindPooler ? site.server().awaitedCourier() : site.server().courier();
     }
 }

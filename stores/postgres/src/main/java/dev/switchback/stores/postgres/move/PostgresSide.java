@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.api.Decisions;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
@@ -57,6 +59,16 @@ public record PostgresSide(
     @Override
     public Outbox outbox() {
         return new PostgresOutbox(site, link);
+    }
+
+    @Override
+    public Decisions decisions() {
+        return new PostgresDecisions(site, link);
+    }
+
+    @Override
+    public Seals seals() {
+        return new PostgresSeals(site, link);
     }
 
     @Override

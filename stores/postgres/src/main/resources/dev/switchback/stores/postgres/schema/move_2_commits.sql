@@ -22,6 +22,6 @@ BEGIN
     FROM ${move}.move, ${move}.links, generate_series(0, greatest(16, 64 / (SELECT count(*) FROM ${move}.links))) n
     WHERE NOT is_old
   LOOP
-    EXECUTE format('CREATE SEQUENCE %s.%I MINVALUE -9223372036854775807', ${moveName}, _name);
+    EXECUTE format('CREATE SEQUENCE %s.%I MINVALUE -9223372036854775807 START 1', ${moveName}, _name);
   END LOOP;
 END $switchback$;

@@ -1,0 +1,348 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.protocol.data.Verdict;
+import dev.switchback.stores.api.Seals;
+import dev.switchback.stores.api.Seals.State;
+import dev.switchback.stores.api.Seals.Unfinished;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The commit after cutover, step by step. The agent is stopped, so the test is both holder and resolver. */
+class SealTest {
+    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final String BALANCES = "SELECT balance FROM accounts ORDER BY id";
+
+    private MoveRig rig;
+    private Database next;
+    private Seals seals;
+
+    @BeforeEach
+    void cutOver() throws SQLException {
+        rig = new MoveRig("""
+                CREATE TABLE branches (id integer PRIMARY KEY);
+                INSERT INTO branches VALUES (1), (2);
+                CREATE TABLE accounts (
+                  id serial PRIMARY KEY, balance integer, branch integer REFERENCES branches, name text UNIQUE);
+                INSERT INTO accounts (balance, branch) SELECT 0, 1 FROM generate_series(1, 3);
+                GRANT USAGE ON accounts_id_seq TO application""", Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
+        rig.start().fill().cutOver().stopAgent();
+        next = rig.next.getFirst();
+        next.alter("CREATE TABLE letters (body text); GRANT ALL ON letters TO application");
+        next.letAgentsFinishTheApplications();
+        seals = rig.side(false).seals();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void theOldStoreHasAWriteBeforeTheNewOneShowsIt() throws SQLException {
+        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+            assertThat(session.isPrepared()).isFalse();
+            assertThat(states()).containsExactly(State.OPEN);
+            Verdict verdict = session.land();
+            assertThat(rig.old.texts(BALANCES)).containsExactly("5", "0", "0");
+            assertThat(next.texts(BALANCES)).containsExactly("0", "0", "0");
+
+            session.end(verdict);
+        }
+        assertBothHold("5", "0", "0");
+        assertThat(states()).isEmpty();
+    }
+
+    @Test
+    void aRefusalIsARollbackWithTheOldStoresCode() throws SQLException {
+        assertThat(commit("UPDATE accounts SET balance = 5, branch = 99; INSERT INTO letters VALUES ('moved')"))
+                .isInstanceOfSatisfying(Verdict.No.class, no -> assertThat(no.sqlState()).isEqualTo("23503"));
+        assertThat(commit("UPDATE accounts SET balance = 5, branch = 99")).isInstanceOf(Verdict.No.class);
+
+        assertBothHold("0", "0", "0");
+        assertThat(next.texts("TABLE letters")).isEmpty();
+        assertThat(states()).isEmpty();
+    }
+
+    @Test
+    void noCommitGetsPastTheSeal() throws SQLException {
+        for (String ending : List.of(
+                "COMMIT", "SET CONSTRAINTS ALL IMMEDIATE; COMMIT", "PREPARE TRANSACTION 'own'", "RESET ALL; COMMIT")) {
+            assertFails("0A000", () -> rig.begin("UPDATE accounts SET balance = 5;" + ending));
+        }
+        assertFails("0A000", () -> rig.begin(
+                "SAVEPOINT a; UPDATE accounts SET balance = 4; ROLLBACK TO a; UPDATE accounts SET balance = 5; COMMIT"));
+        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+            assertFails("0A000", () -> session.run("UPDATE accounts SET balance = 5 WHERE id = 2"));
+        }
+        assertBothHold("0", "0", "0");
+    }
+
+    @Test
+    void theSealGoesByNeitherTheCursorNorASetting() throws SQLException {
+        commit("UPDATE accounts SET balance = 4; UPDATE accounts SET balance = 5; CLOSE ALL; RESET ALL");
+
+        assertBothHold("5", "5", "5");
+    }
+
+    @Test
+    void noRoleReadsRecordsByWayOfAParcel() {
+        assertFails("42501", () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${sql}.seal(0, 'guess')")));
+        assertFails("42501", () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${code}.seal(0)")));
+        assertFails("42501", () -> rig.begin(NAMES.fill("TABLE ${move}.pass")));
+    }
+
+    @Test
+    void nobodyWritesPastALostCommit() throws SQLException {
+        try (HeldSession early = rig.begin("SELECT FROM accounts");
+                HeldSession earlyOfOwnTables = rig.begin("INSERT INTO letters SELECT balance FROM accounts")) {
+            Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id = 1");
+            assertFails("40001", () -> commit("UPDATE accounts SET balance = 6 WHERE id = 2"));
+            assertFails("40001", () -> commit("INSERT INTO letters VALUES ('no')"));
+            assertFails("40001", () -> rig.begin(NAMES.fill("INSERT INTO letters VALUES ('no'); SELECT ${sql}.may_commit(0)")));
+            commit("SELECT FROM accounts");
+
+            rollForward(lost);
+            assertFails("40001", () -> commit("UPDATE accounts SET balance = 6 WHERE id = 2"));
+            seals.release(lost, true);
+
+            assertFails("40001", early.run("UPDATE accounts SET balance = 6 WHERE id = 2")::commit);
+            assertFails("40001", earlyOfOwnTables::commit);
+        }
+        commit("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+        assertBothHold("6", "0", "0");
+        assertThat(seals.look().rolledForward()).isOne();
+    }
+
+    @Test
+    void aCommitIsLostAsSoonAsItsSavepointIs() throws SQLException {
+        try (HeldSession session = rig.begin("SAVEPOINT a; UPDATE accounts SET balance = 5").seal()) {
+            session.land();
+            assertFails("22012", () -> session.run("SELECT 1 / 0"));
+
+            assertThat(states()).containsExactly(State.LOST);
+        }
+    }
+
+    @Test
+    void aLateResolverChangesNothing() throws SQLException {
+        Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id < 3");
+        rollForward(lost);
+        seals.release(lost, true);
+        lose("UPDATE accounts SET balance = 6 WHERE id > 1");
+
+        rollForward(lost);
+        seals.release(lost, true);
+
+        assertThat(next.texts(BALANCES)).containsExactly("5", "5", "0");
+        assertThat(states()).containsExactly(State.LOST);
+    }
+
+    @Test
+    void aNoIsForGood() throws SQLException {
+        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+            assertThat(decide(session.sealed().seal())).isEqualTo(new Verdict.NotLanded());
+
+            assertThatThrownBy(session::land).isInstanceOf(StoreException.class);
+        }
+        seals.release(seals.look().transactions().getFirst(), false);
+
+        assertBothHold("0", "0", "0");
+        assertThat(seals.look().transactions()).isEmpty();
+        assertThat(seals.look().rolledForward()).isZero();
+    }
+
+    @Test
+    void noParcelLandsTwice() throws SQLException {
+        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+            session.land();
+
+            assertThat(session.land()).isInstanceOf(Verdict.No.class);
+            assertThat(decide(session.sealed().seal())).isEqualTo(Verdict.Yes.CONFIRMED);
+        }
+    }
+
+    @Test
+    void norAfterTheOldStoresFenceHasMovedOn() throws SQLException {
+        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+            rig.old.alter(NAMES.fill("UPDATE ${move}.fences SET epoch = epoch + 1"));
+
+            assertThatThrownBy(session::land).hasMessageContaining("another epoch");
+            assertThatThrownBy(() -> decide(session.sealed().seal())).hasMessageContaining("another epoch");
+        }
+        assertBothHold("0", "0", "0");
+    }
+
+    @Test
+    void aRollForwardSwapsUniqueValues() throws SQLException {
+        commit("UPDATE accounts SET name = id");
+
+        rollForward(lose("""
+                UPDATE accounts SET name = NULL WHERE id = 1; UPDATE accounts SET name = '1' WHERE id = 2;
+                UPDATE accounts SET name = '2' WHERE id = 1; DELETE FROM accounts WHERE id = 3"""));
+
+        assertThat(next.texts("SELECT name FROM accounts ORDER BY id")).containsExactly("2", "1");
+    }
+
+    @Test
+    void oneThatARuleRefusesKeepsNoMisfitAndAsksForAReadmit() throws SQLException {
+        Unfinished lost = lose("UPDATE accounts SET balance = 5");
+        next.alter("ALTER TABLE accounts ADD CHECK (balance < 5 OR id < 3)");
+
+        assertThatThrownBy(() -> rollForward(lost)).isInstanceOfSatisfying(
+                StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
+        assertThat(next.texts(BALANCES)).containsExactly("0", "0", "0");
+
+        seals.askForReadmit(lost);
+        assertThat(rig.side(false).fences().read().orElseThrow().valid()).isFalse();
+    }
+
+    @Test
+    void whatARollForwardCouldNotBringBackIsPrepared() throws SQLException {
+        next.alter("""
+                CREATE TABLE spare (); GRANT ALL ON spare TO application;
+                CREATE FUNCTION drop_spare() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'DROP TABLE spare'""");
+        for (String part : List.of(
+                "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+                "INSERT INTO letters VALUES ('moved')",
+                "TRUNCATE letters",
+                "SELECT drop_spare()",
+                "SELECT lo_from_bytea(0, 'moved')")) {
+            try (HeldSession session = rig.begin(part + "; UPDATE accounts SET balance = balance + 1").seal()) {
+                assertThat(session.isPrepared()).as(part).isTrue();
+                session.end(session.land());
+            }
+        }
+        assertBothHold("5", "5", "5");
+    }
+
+    @Test
+    void whatCannotBePreparedIsHeldOrElseRefusedBeforeItLands() throws SQLException {
+        for (String part : List.of(
+                "NOTIFY changed",
+                "CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text); INSERT INTO staged DEFAULT VALUES",
+                "DECLARE kept CURSOR WITH HOLD FOR TABLE accounts")) {
+            commit("UPDATE accounts SET balance = balance + 1;" + part);
+            assertFails("0A000", () -> commit("UPDATE accounts SET balance = 99; INSERT INTO letters VALUES ('no');" + part));
+        }
+        assertBothHold("3", "3", "3");
+        assertThat(states()).isEmpty();
+    }
+
+    @Test
+    void anOrphanThatIsPreparedIsFinishedWholeAndStopsNobodyElse() throws SQLException {
+        for (boolean lands : List.of(true, false)) {
+            try (HeldSession session = rig.begin(
+                    "UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO letters VALUES ('" + lands + "')").seal()) {
+                if (lands) {
+                    session.land();
+                }
+            }
+            commit("UPDATE accounts SET balance = balance + 1 WHERE id = 2");
+            Unfinished orphan = seals.look().transactions().getFirst();
+            assertThat(orphan.state()).isEqualTo(State.PREPARED);
+            seals.finish(new Unfinished(orphan.seal(), orphan.state(), orphan.age(), "another run"), true);
+            assertThat(states()).containsExactly(State.PREPARED);
+
+            seals.finish(orphan, decide(orphan.seal()) instanceof Verdict.Yes);
+            seals.finish(orphan, true);
+        }
+        assertBothHold("1", "2", "0");
+        assertThat(next.texts("TABLE letters")).containsExactly("true");
+        assertThat(states()).isEmpty();
+    }
+
+    @Test
+    void aDeferredTriggerRunsAsTheWriterAndWhatItWritesLandsToo() throws SQLException {
+        next.alter("""
+                CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS
+                  'BEGIN UPDATE accounts SET name = current_user WHERE id = 1; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER sign AFTER INSERT ON letters INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION sign()""");
+
+        commit("INSERT INTO letters VALUES ('signed')");
+
+        assertThat(rig.old.texts("SELECT name FROM accounts WHERE id = 1")).containsExactly("application");
+    }
+
+    @Test
+    void aHeldCommitWaitsForTheDiskAndItsHolderNotForEver() throws SQLException {
+        try (HeldSession session = rig.begin("SET synchronous_commit = off; UPDATE accounts SET balance = 5").seal()) {
+            session.run("""
+                    DO $$ BEGIN
+                      ASSERT current_setting('synchronous_commit') = 'on';
+                      ASSERT current_setting('idle_in_transaction_session_timeout')::interval BETWEEN '4 s' AND '5 s';
+                    END $$""");
+        }
+    }
+
+    @Test
+    void landingsThatDrawIdsDoNotQueueForTheLinksRow() throws SQLException {
+        commit("INSERT INTO accounts DEFAULT VALUES");
+        rig.old.alter(NAMES.fill("BEGIN; SELECT FROM ${move}.links FOR SHARE"));
+
+        assertThat(commit("INSERT INTO accounts DEFAULT VALUES")).isEqualTo(Verdict.Yes.CONFIRMED);
+
+        assertThat(rig.old.texts(NAMES.fill("SELECT peer_sequences[1] >= (SELECT max(id) FROM accounts) FROM ${move}.links")))
+                .containsExactly("t");
+    }
+
+    @Test
+    void aMarkTrimsTheYesesAndKeepsTheNoes() throws SQLException {
+        commit("UPDATE accounts SET balance = 5");
+        decide(new Seal(seals.look().admittedAt(), 1, List.of()));
+        var readmit = rig.side(false).fences().read().orElseThrow().readmit();
+        var journal = rig.side(true).journal();
+
+        assertThat(journal.setMark(readmit, journal.end(readmit).orElseThrow(), 0, 100)).isTrue();
+
+        assertThat(rig.old.texts(NAMES.fill("SELECT xid FROM ${move}.decisions"))).containsExactly("1");
+    }
+
+    private Verdict commit(String sql) throws SQLException {
+        try (HeldSession session = rig.begin(sql)) {
+            return session.commit();
+        }
+    }
+
+    /** Its holder dies between the landing and the commit. */
+    private Unfinished lose(String sql) throws SQLException {
+        try (HeldSession session = rig.begin(sql).seal()) {
+            assertThat(session.land()).isEqualTo(Verdict.Yes.CONFIRMED);
+        }
+        assertThat(states()).containsExactly(State.LOST);
+        return seals.look().transactions().getFirst();
+    }
+
+    private void rollForward(Unfinished lost) {
+        assertThat(decide(lost.seal())).isEqualTo(Verdict.Yes.CONFIRMED);
+        seals.rollForward(lost, rig.side(true).decisions().recordsOf(lost.seal()));
+    }
+
+    private Verdict decide(Seal seal) {
+        return rig.side(true).decisions().decide(seal);
+    }
+
+    private List<State> states() {
+        return seals.look().transactions().stream().map(Unfinished::state).toList();
+    }
+
+    private void assertBothHold(String... balances) throws SQLException {
+        assertThat(next.texts(BALANCES)).containsExactly(balances);
+        assertThat(rig.old.texts(BALANCES)).containsExactly(balances);
+    }
+
+    private static void assertFails(String state, ThrowingCallable call) {
+        assertThatThrownBy(call).hasFieldOrPropertyWithValue("SQLState", state);
+    }
+}
