@@ -34,7 +34,6 @@ final class HeldSession implements AutoCloseable {
         pass = store.texts(NAMES.fill("SELECT pass FROM ${move}.pass")).getFirst();
         connection = store.connectApplication();
         run("BEGIN; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = " + Fixtures.DATASET);
-        run(NAMES.fill("SELECT set_config(${wrapped}, 'all', true)"));
     }
 
     HeldSession run(String sql) throws SQLException {
@@ -73,7 +72,9 @@ final class HeldSession implements AutoCloseable {
     }
 
     Verdict land() {
-        return sealed == null ? Verdict.Yes.CONFIRMED : oldSides.apply(link).decisions().land(sealed);
+        return sealed == null
+                ? Verdict.Yes.CONFIRMED
+                : oldSides.apply(link).decisions().land(sealed);
     }
 
     void end(Verdict verdict) throws SQLException {

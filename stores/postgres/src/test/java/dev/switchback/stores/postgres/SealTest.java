@@ -51,7 +51,8 @@ class SealTest {
 
     @Test
     void theOldStoreHasAWriteBeforeTheNewOneShowsIt() throws SQLException {
-        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+        try (HeldSession session =
+                rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
             assertThat(session.isPrepared()).isFalse();
             assertThat(states()).containsExactly(State.OPEN);
             Verdict verdict = session.land();
@@ -67,7 +68,8 @@ class SealTest {
     @Test
     void aRefusalIsARollbackWithTheOldStoresCode() throws SQLException {
         assertThat(commit("UPDATE accounts SET balance = 5, branch = 99; INSERT INTO letters VALUES ('moved')"))
-                .isInstanceOfSatisfying(Verdict.No.class, no -> assertThat(no.sqlState()).isEqualTo("23503"));
+                .isInstanceOfSatisfying(
+                        Verdict.No.class, no -> assertThat(no.sqlState()).isEqualTo("23503"));
         assertThat(commit("UPDATE accounts SET balance = 5, branch = 99")).isInstanceOf(Verdict.No.class);
 
         assertBothHold("0", "0", "0");
@@ -81,9 +83,12 @@ class SealTest {
                 "COMMIT", "SET CONSTRAINTS ALL IMMEDIATE; COMMIT", "PREPARE TRANSACTION 'own'", "RESET ALL; COMMIT")) {
             assertFails("0A000", () -> rig.begin("UPDATE accounts SET balance = 5;" + ending));
         }
-        assertFails("0A000", () -> rig.begin(
-                "SAVEPOINT a; UPDATE accounts SET balance = 4; ROLLBACK TO a; UPDATE accounts SET balance = 5; COMMIT"));
-        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+        assertFails(
+                "0A000",
+                () -> rig.begin(
+                        "SAVEPOINT a; UPDATE accounts SET balance = 4; ROLLBACK TO a; UPDATE accounts SET balance = 5; COMMIT"));
+        try (HeldSession session =
+                rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
             assertFails("0A000", () -> session.run("UPDATE accounts SET balance = 5 WHERE id = 2"));
         }
         assertBothHold("0", "0", "0");
@@ -98,7 +103,9 @@ class SealTest {
 
     @Test
     void noRoleReadsRecordsByWayOfAParcel() {
-        assertFails("42501", () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${sql}.seal(0, 'guess')")));
+        assertFails(
+                "42501",
+                () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${sql}.seal(0, 'guess')")));
         assertFails("42501", () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${code}.seal(0)")));
         assertFails("42501", () -> rig.begin(NAMES.fill("TABLE ${move}.pass")));
     }
@@ -110,7 +117,9 @@ class SealTest {
             Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id = 1");
             assertFails("40001", () -> commit("UPDATE accounts SET balance = 6 WHERE id = 2"));
             assertFails("40001", () -> commit("INSERT INTO letters VALUES ('no')"));
-            assertFails("40001", () -> rig.begin(NAMES.fill("INSERT INTO letters VALUES ('no'); SELECT ${sql}.may_commit(0)")));
+            assertFails(
+                    "40001",
+                    () -> rig.begin(NAMES.fill("INSERT INTO letters VALUES ('no'); SELECT ${sql}.may_commit(0)")));
             commit("SELECT FROM accounts");
 
             rollForward(lost);
@@ -127,7 +136,8 @@ class SealTest {
 
     @Test
     void aCommitIsLostAsSoonAsItsSavepointIs() throws SQLException {
-        try (HeldSession session = rig.begin("SAVEPOINT a; UPDATE accounts SET balance = 5").seal()) {
+        try (HeldSession session =
+                rig.begin("SAVEPOINT a; UPDATE accounts SET balance = 5").seal()) {
             session.land();
             assertFails("22012", () -> session.run("SELECT 1 / 0"));
 
@@ -200,8 +210,9 @@ class SealTest {
         Unfinished lost = lose("UPDATE accounts SET balance = 5");
         next.alter("ALTER TABLE accounts ADD CHECK (balance < 5 OR id < 3)");
 
-        assertThatThrownBy(() -> rollForward(lost)).isInstanceOfSatisfying(
-                StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
+        assertThatThrownBy(() -> rollForward(lost))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
         assertThat(next.texts(BALANCES)).containsExactly("0", "0", "0");
 
         seals.askForReadmit(lost);
@@ -219,7 +230,8 @@ class SealTest {
                 "TRUNCATE letters",
                 "SELECT drop_spare()",
                 "SELECT lo_from_bytea(0, 'moved')")) {
-            try (HeldSession session = rig.begin(part + "; UPDATE accounts SET balance = balance + 1").seal()) {
+            try (HeldSession session = rig.begin(part + "; UPDATE accounts SET balance = balance + 1")
+                    .seal()) {
                 assertThat(session.isPrepared()).as(part).isTrue();
                 session.end(session.land());
             }
@@ -234,7 +246,9 @@ class SealTest {
                 "CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text); INSERT INTO staged DEFAULT VALUES",
                 "DECLARE kept CURSOR WITH HOLD FOR TABLE accounts")) {
             commit("UPDATE accounts SET balance = balance + 1;" + part);
-            assertFails("0A000", () -> commit("UPDATE accounts SET balance = 99; INSERT INTO letters VALUES ('no');" + part));
+            assertFails(
+                    "0A000",
+                    () -> commit("UPDATE accounts SET balance = 99; INSERT INTO letters VALUES ('no');" + part));
         }
         assertBothHold("3", "3", "3");
         assertThat(states()).isEmpty();
@@ -244,7 +258,9 @@ class SealTest {
     void anOrphanThatIsPreparedIsFinishedWholeAndStopsNobodyElse() throws SQLException {
         for (boolean lands : List.of(true, false)) {
             try (HeldSession session = rig.begin(
-                    "UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO letters VALUES ('" + lands + "')").seal()) {
+                            "UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO letters VALUES ('"
+                                    + lands + "')")
+                    .seal()) {
                 if (lands) {
                     session.land();
                 }
@@ -277,7 +293,8 @@ class SealTest {
 
     @Test
     void aHeldCommitWaitsForTheDiskAndItsHolderNotForEver() throws SQLException {
-        try (HeldSession session = rig.begin("SET synchronous_commit = off; UPDATE accounts SET balance = 5").seal()) {
+        try (HeldSession session = rig.begin("SET synchronous_commit = off; UPDATE accounts SET balance = 5")
+                .seal()) {
             session.run("""
                     DO $$ BEGIN
                       ASSERT current_setting('synchronous_commit') = 'on';
@@ -288,12 +305,13 @@ class SealTest {
 
     @Test
     void landingsThatDrawIdsDoNotQueueForTheLinksRow() throws SQLException {
-        commit("INSERT INTO accounts DEFAULT VALUES");
+        commit("INSERT INTO accounts (balance) VALUES (0), (0)");
         rig.old.alter(NAMES.fill("BEGIN; SELECT FROM ${move}.links FOR SHARE"));
 
         assertThat(commit("INSERT INTO accounts DEFAULT VALUES")).isEqualTo(Verdict.Yes.CONFIRMED);
 
-        assertThat(rig.old.texts(NAMES.fill("SELECT peer_sequences[1] >= (SELECT max(id) FROM accounts) FROM ${move}.links")))
+        assertThat(rig.old.texts(
+                        NAMES.fill("SELECT peer_sequences[1] >= (SELECT max(id) FROM accounts) FROM ${move}.links")))
                 .containsExactly("t");
     }
 
@@ -304,9 +322,11 @@ class SealTest {
         var readmit = rig.side(false).fences().read().orElseThrow().readmit();
         var journal = rig.side(true).journal();
 
-        assertThat(journal.setMark(readmit, journal.end(readmit).orElseThrow(), 0, 100)).isTrue();
+        assertThat(journal.setMark(readmit, journal.end(readmit).orElseThrow(), 0, 100))
+                .isTrue();
 
-        assertThat(rig.old.texts(NAMES.fill("SELECT xid FROM ${move}.decisions"))).containsExactly("1");
+        assertThat(rig.old.texts(NAMES.fill("SELECT xid FROM ${move}.decisions")))
+                .containsExactly("1");
     }
 
     private Verdict commit(String sql) throws SQLException {

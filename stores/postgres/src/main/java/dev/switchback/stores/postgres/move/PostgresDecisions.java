@@ -35,10 +35,12 @@ final class PostgresDecisions implements Decisions {
     @Override
     public Verdict land(Sealed transaction) {
         Seal seal = transaction.seal();
-        byte[] parcel = Base64.getDecoder().decode(Objects.requireNonNull(transaction.parts().getFirst()));
+        byte[] parcel = Base64.getDecoder()
+                .decode(Objects.requireNonNull(transaction.parts().getFirst()));
         // These are the clients' writes, and the old store serves none of its own meanwhile.
         try (Session session = site.server().foreground()) {
-            Verdict verdict = session.query(land, PostgresDecisions::ofLanding, link, seal.run().value(), seal.transaction(), parcel)
+            Verdict verdict = session.query(
+                            land, PostgresDecisions::ofLanding, link, seal.run().value(), seal.transaction(), parcel)
                     .getFirst();
             return verdict instanceof Verdict.Yes ? awaitOtherMoves(session) : verdict;
         } catch (StoreException e) {
@@ -70,7 +72,13 @@ final class PostgresDecisions implements Decisions {
     public Verdict decide(Seal seal) {
         long[] stamps = seal.stamps().stream().mapToLong(Epoch::value).toArray();
         try (Session session = site.server().courier()) {
-            return session.query(decide, PostgresDecisions::ofDecision, link, seal.run().value(), seal.transaction(), stamps)
+            return session.query(
+                            decide,
+                            PostgresDecisions::ofDecision,
+                            link,
+                            seal.run().value(),
+                            seal.transaction(),
+                            stamps)
                     .getFirst();
         }
     }
@@ -83,6 +91,7 @@ final class PostgresDecisions implements Decisions {
 
     @Override
     public Iterable<Parcel> recordsOf(Seal seal) {
-        return List.of(new LinkCalls(site, link).parcel("pack_landed(?, ?, ?)", link, seal.run().value(), seal.transaction()));
+        return List.of(new LinkCalls(site, link)
+                .parcel("pack_landed(?, ?, ?)", link, seal.run().value(), seal.transaction()));
     }
 }

@@ -58,7 +58,8 @@ final class PostgresSeals implements Seals {
                 // From before the cutover, since by the first write after it the pool may be full.
                 servesBehindPooler = session.isTrue(scope.fill("SELECT built FROM ${move}.move"));
             }
-            return session.query(fences, row -> inFlight(row, transactions), link).getFirst();
+            return session.query(fences, row -> inFlight(row, transactions), link)
+                    .getFirst();
         }
     }
 
@@ -142,6 +143,8 @@ final class PostgresSeals implements Seals {
 
     /** Writers wait for an orphan's rows, and behind a pooler they could hold every session. */
     private Session session() {
-        return servesBehindPooler ? site.server().awaitedCourier() : site.server().courier();
+        return servesBehindPooler
+                ? site.server().awaitedCourier()
+                : site.server().courier();
     }
 }

@@ -37,7 +37,8 @@ public final class Sealing implements Ending {
     @Override
     public <T> T of(Session session, Supplier<T> query) {
         List<Transaction> sealed = new ArrayList<>(1);
-        session.enclose(new Session.Envelope(begin, seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
+        session.enclose(new Session.Envelope(
+                begin, seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
         T answer = query.get();
         if (sealed.isEmpty()) {
             session.commit("");
@@ -64,7 +65,8 @@ public final class Sealing implements Ending {
                 unseal);
     }
 
-    private record Transaction(Session session, Sealed sealed, @Nullable String preparedAs, String unseal) implements Held {
+    private record Transaction(
+            Session session, Sealed sealed, @Nullable String preparedAs, String unseal) implements Held {
         @Override
         public void commit() {
             if (preparedAs == null) {

@@ -120,7 +120,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM ${code}.valid_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
-  IF NOT ${isOld} AND to_regproc(${codeName} || '.gaps') IS NOT NULL THEN
+  IF NOT ${isOld} THEN
     _gaps := ${code}.gaps((SELECT min(link) FROM ${move}.links));
   END IF;
   RETURN (

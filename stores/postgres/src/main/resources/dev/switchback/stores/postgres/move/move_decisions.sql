@@ -50,7 +50,7 @@ CREATE FUNCTION ${code}.land_sealed(_link integer, _run bigint, _xid bigint, _se
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
 DECLARE
   _cut integer := position('\x00'::bytea IN _sealed);
-  _parcel ${code}.parcel := convert_from(substr(_sealed, 1, _cut - 1), getdatabaseencoding());
+  _parcel ${code}.parcel := convert_from(substr(_sealed, 1, _cut - 1), getdatabaseencoding())::${code}.parcel;
   _steps ${code}.step[] := nullif(convert_from(substr(_sealed, _cut + 1), getdatabaseencoding()), '');
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
   _items ${code}.item[] := ${code}.unpack(_parcel);
@@ -70,7 +70,7 @@ BEGIN
     _ignored := ${code}.note_sequences_ahead(_link, _parcel.sequences::bigint[]);
   END IF;
   INSERT INTO ${move}.decisions
-  VALUES (_link, _run, _xid, currval(${placesName}), coalesce(current_setting(${reached}, true), '') <> '')
+  VALUES (_link, _run, _xid, currval(${placesName}), current_setting('switchback.reached_move', true) IS NOT DISTINCT FROM 'on')
   ON CONFLICT DO NOTHING;
   IF NOT FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the transaction has been given up';

@@ -62,7 +62,7 @@ END $switchback$;
 -- Has the agent call that schema's await_carried after the commit.
 CREATE FUNCTION ${code}.warn_of_reach(_schema text, _xid xid8) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${hearWarnings};
+  PERFORM ${hearWarnings}, set_config('switchback.reached_move', 'on', true);
   RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $switchback$;
 
@@ -93,7 +93,7 @@ BEGIN
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
   IF NOT ${isOld} AND coalesce(current_setting(${writer}, true), '') = '' THEN
-    PERFORM ${code}.note_written(_keys);
+    PERFORM ${code}.hold_written(_keys);
     RETURN;
   ELSIF NOT ${isOld} THEN
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;

@@ -17,7 +17,7 @@ END $switchback$;
 
 -- Step 0 has all of a transaction's keys. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would
 -- a deferred trigger. Only the seal closes it.
-CREATE FUNCTION ${code}.note_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer;
   _ignored text;

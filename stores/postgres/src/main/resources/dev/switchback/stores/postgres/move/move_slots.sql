@@ -156,7 +156,7 @@ RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
 BEGIN
   IF ${code}.lock_lost(_link, _run, _xid, _number) THEN
     IF _rolled_forward THEN
-      PERFORM nextval(${gapsName});
+      PERFORM nextval(${gapsName}), ${code}.turn_gate();
     END IF;
     PERFORM setval(${code}.slot(_link, _number), 0);
   END IF;
