@@ -429,6 +429,12 @@ components:
         placement: {$ref: "#/components/schemas/Placement"}
         detach_after: {$ref: "#/components/schemas/Duration"}
         when_down: {type: [string, "null"], enum: [suspend, wait, null], description: "Left out, a new move gets `wait`, and a running one keeps what it has."}
+        direct_sql:
+          type: [object, "null"]
+          description: "The file's `direct_sql` and `direct_writers_gone`. Left out, a move refuses writes that bypass the SQL port."
+          properties:
+            allow: {type: boolean}
+            writers_gone: {$ref: "#/components/schemas/Texts"}
         target: {$ref: "#/components/schemas/Store", description: "Outside a command, a store that has yet to be defined."}
     IndexPlan:
       type: object

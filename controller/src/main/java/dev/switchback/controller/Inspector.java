@@ -45,10 +45,7 @@ final class Inspector {
                 case Outcome.InspectDataset(Inspection.OfDataset dataset) ->
                     Findings.ofDataset(question, ask(Inspection.OfDataset.PATH + query, dataset, Slicing.class));
                 case Outcome.InspectPlan(Inspection.OfPlan plan) ->
-                    Findings.ofPlan(
-                            question,
-                            ask(Inspection.OfPlan.PATH + query, plan, PlanPreview.class)
-                                    .design());
+                    Findings.ofPreview(question, ask(Inspection.OfPlan.PATH + query, plan, PlanPreview.class));
                 case Outcome.InspectAmendment(Inspection.OfAmendment tables) ->
                     Findings.ofAmendment(
                             question, ask(Inspection.OfAmendment.PATH + query, tables, Inspection.Amended.class));

@@ -44,6 +44,7 @@ final class Amendments {
         Gates.require(blockers);
 
         Plan plan = Objects.requireNonNullElse(command.plan(), orders.plan())
+                .withDirectSql(null)
                 .whenDownOr(orders.plan().whenDown());
         requireSameTables(orders.plan(), plan);
         Layout next =

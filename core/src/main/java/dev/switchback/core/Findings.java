@@ -1,10 +1,14 @@
 package dev.switchback.core;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Slicing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,14 @@ public record Findings(
     /** Only a move has a design. */
     public static Findings ofPlan(Outcome.Question question, @Nullable MoveDesign design) {
         return new Findings(question, null, design, null, null, null);
+    }
+
+    /** A preview only warns of direct writers, so that it can show the rest. A start waits for them. */
+    public static Findings ofPreview(Outcome.Question question, PlanPreview preview) {
+        List<Blocker> writers = preview.warnings().stream()
+                .filter(warning -> warning.code().equals(DirectSql.BLOCKER))
+                .toList();
+        return writers.isEmpty() ? ofPlan(question, preview.design()) : refusing(question, Problem.refused(writers));
     }
 
     public static Findings ofIndex(Outcome.Question question, IndexDesign design) {

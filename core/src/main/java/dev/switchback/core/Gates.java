@@ -9,6 +9,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.spec.DirectSql;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,9 +68,10 @@ final class Gates {
                 dataset,
                 concerned.and(shard -> !shard.unwrappedWriters().isEmpty()),
                 shard -> List.of(Blocker.of(
-                        "unwrapped_writers",
-                        "cutover would fence out plain SQL from " + String.join(", ", shard.unwrappedWriters()),
-                        "stop them, or move them to the routers or the DataSource wrapper"))));
+                        DirectSql.BLOCKER,
+                        "cutover would fence out SQL that bypasses the port, from "
+                                + String.join(", ", shard.unwrappedWriters()),
+                        "stop them, or point them at a router's SQL port"))));
         blockers.addAll(Services.againstCutover(state, dataset));
         return blockers;
     }

@@ -14,6 +14,7 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -37,7 +38,7 @@ final class Migrations {
         if (alreadyStarted(state, plan).isPresent()) {
             throw startedBefore(plan.migration());
         }
-        return question(state, plan);
+        return question(state, plan.withDirectSql(preview.plan().directSql()));
     }
 
     static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings, List<Integer> unreachable) {
@@ -46,6 +47,8 @@ final class Migrations {
         Checks.throttle(start.throttle());
         Optional<Dataset> started = alreadyStarted(draft.state(), plan);
         defineStore(draft, plan, start.store());
+        DirectSql directSql = given.plan().directSqlOrDefault();
+        started.ifPresent(dataset -> Moves.requireSameChoice(dataset, plan, directSql));
         if (draft.state()
                 .migrating(plan.migration())
                 .filter(dataset -> dataset.isIn(MigrationOrders.Stage.DETACHED))
@@ -57,7 +60,8 @@ final class Migrations {
                     plan.migration() + " has already been started",
                     started.get().epoch());
         }
-        Outcome.InspectPlan question = question(draft.state(), plan);
+        Outcome.InspectPlan question =
+                question(draft.state(), plan.withDirectSql(given.plan().directSql()));
         return Commands.onceAnswered(question, findings, found -> {
             StoreSpec target = question.inspection().target();
             MoveOrders move = null;
@@ -66,7 +70,7 @@ final class Migrations {
                     throw ProblemException.refused(
                             "no_design", "the agent that inspected the plan does not know moves", "upgrade the agents");
                 }
-                move = new MoveOrders(target, found.design(), false);
+                move = new MoveOrders(target, found.design().under(directSql), false);
                 Moves.split(draft, draft.state().dataset(plan.dataset()), found.design());
             }
             return Commands.changed(
@@ -279,9 +283,10 @@ final class Migrations {
     private static Plan completed(State state, Plan plan) {
         Dataset dataset = state.datasets().get(plan.dataset());
         boolean moves = dataset != null && !dataset.store().name().equals(plan.store());
-        return plan.whenDownOr(Names.tablePlan(state, plan.migration())
-                .map(Plan::whenDown)
-                .orElse(moves ? WhenDown.WAIT : WhenDown.SUSPEND));
+        return plan.withDirectSql(null)
+                .whenDownOr(Names.tablePlan(state, plan.migration())
+                        .map(Plan::whenDown)
+                        .orElse(moves ? WhenDown.WAIT : WhenDown.SUSPEND));
     }
 
     /** The dataset that has this very plan, running or contracted. Another plan under the name is refused. */

@@ -17,6 +17,7 @@ import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.MoveDesign;
@@ -39,6 +40,15 @@ final class Moves {
     private static final int MAX_LINKS = 1024;
 
     private Moves() {}
+
+    /** A move that allows direct SQL goes on doing so, since the file of one that an earlier release began does not say it. */
+    static void requireSameChoice(Dataset dataset, Plan plan, DirectSql given) {
+        if (given.allow()
+                && dataset.moving()
+                && dataset.running().move().design().portOnly()) {
+            throw Names.planDiffers(plan.migration());
+        }
+    }
 
     /** The store that the plan moves to, or null if it stays in the dataset's own. */
     static @Nullable StoreSpec target(State state, Dataset dataset, Plan plan) {

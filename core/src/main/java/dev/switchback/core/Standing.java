@@ -112,7 +112,7 @@ final class Standing {
         List<String> notes = new ArrayList<>(Suspensions.notes(dataset));
         Suspensions.possibleLoss(state, dataset).ifPresent(notes::add);
         if (!unwrappedWriters().isEmpty()) {
-            notes.add("unwrapped SQL from " + ShardBlockers.names(unwrappedWriters()) + " is acknowledged before store "
+            notes.add("direct SQL from " + ShardBlockers.names(unwrappedWriters()) + " is acknowledged before store "
                     + migration.plan().store() + " has the write");
         }
         return notes;

@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
@@ -36,6 +37,8 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 "from",
                 "detach_after",
                 "when_down",
+                "direct_sql",
+                "direct_writers_gone",
                 "index");
         Fields to = file.required("to")
                 .fields(
@@ -68,8 +71,19 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 file.optional("detach_after")
                         .map(limit -> limit.parsed(Durations::parse))
                         .orElse(null),
-                whenDown(file).orElse(null));
+                whenDown(file).orElse(null),
+                directSql(file));
         return new PlanFile(plan, definition);
+    }
+
+    private static @Nullable DirectSql directSql(Fields file) {
+        DirectSql terms = new DirectSql(
+                file.optional("direct_sql")
+                        .filter(choice ->
+                                choice.oneOf(List.of("allow", "refuse")).equals("allow"))
+                        .isPresent(),
+                file.optional("direct_writers_gone").map(YamlValue::names).orElse(List.of()));
+        return terms.equals(DirectSql.REFUSED) ? null : terms;
     }
 
     static Duration window(Fields file) {

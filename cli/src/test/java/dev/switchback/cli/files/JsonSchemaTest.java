@@ -41,7 +41,7 @@ class JsonSchemaTest {
                     + " placement: {column: id, rule: hash}}",
             "{migration: m, dataset: d, reversible_for: 1d, detach_after: 1h, normalize: q, from: {add: q}, to: {store: s,"
                     + " keep: [t], drop_at_contract: [t.c], create: q, tables: {t: {record_key: id, rows: q}}, record: q}}",
-            "{migration: m, dataset: d, to: {store: s, normalize: q, from: {add: q}, placement: {column: id, rule: modulo}}}",
+            "{migration: m, dataset: d, direct_sql: allow, direct_writers_gone: [w], to: {store: s, normalize: q, from: {add: q}, placement: {column: id, rule: modulo}}}",
             "{migration: m, dataset: d, reversible_for: 1d, index: {name: i, alias: a, existing: e, document: q,"
                     + " store: {name: s, kind: opensearch, urls: ['http://h:9200']}}}",
             "{service: s, dataset: d, path: /p, backends: {main: 'http://h:80'}}",

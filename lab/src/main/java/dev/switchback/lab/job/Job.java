@@ -24,7 +24,8 @@ public final class Job extends Steps {
     /** Like {@link #adopt(Rig)}, for a move of the table as it is. */
     public static Job adoptToMove(Rig rig, String store) {
         String plan =
-                "migration: move-employees\ndataset: employees\nreversible_for: 14d\nto: {store: " + store + "}\n";
+                "migration: move-employees\ndataset: employees\nreversible_for: 14d\ndirect_sql: allow\nto: {store: "
+                        + store + "}\n";
         return adopt(
                 rig, plan, Stores.movingTo(rig.fleet(), store, rig.employees().shape()));
     }

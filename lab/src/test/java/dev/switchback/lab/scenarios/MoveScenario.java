@@ -12,7 +12,14 @@ import java.util.function.Supplier;
 abstract class MoveScenario extends QuillmarkScenario {
     static final String SUSPENDING = "when_down: suspend\n";
 
+    /** Most scenarios also write straight to the old store. */
+    static final String ALLOWING_DIRECT_SQL = "direct_sql: allow\n";
+
     static String unchanged(String migration, String dataset) {
+        return byDefaults(migration, dataset) + ALLOWING_DIRECT_SQL;
+    }
+
+    static String byDefaults(String migration, String dataset) {
         return """
                 migration: %s
                 dataset: %s
@@ -28,7 +35,7 @@ abstract class MoveScenario extends QuillmarkScenario {
 
     @Override
     String plan() {
-        return unchanged(migration, DATASET);
+        return beginsAsLastRelease() ? byDefaults(migration, DATASET) : unchanged(migration, DATASET);
     }
 
     @Override

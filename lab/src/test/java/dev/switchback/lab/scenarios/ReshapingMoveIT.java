@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class ReshapingMoveIT extends MoveScenario {
     @Override
     String plan() {
-        return examplePlan("quillmark/split-pay-history.yaml").replace("store: main", "store: other");
+        return examplePlan("quillmark/split-pay-history.yaml").replace("store: main", "store: other") + "\n"
+                + ALLOWING_DIRECT_SQL;
     }
 
     @Override

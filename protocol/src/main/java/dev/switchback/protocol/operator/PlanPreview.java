@@ -45,6 +45,12 @@ public record PlanPreview(
                 migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, warnings, notes, null);
     }
 
+    public PlanPreview withWarnings(List<Blocker> more) {
+        List<Blocker> all = Stream.concat(warnings.stream(), more.stream()).toList();
+        return new PlanPreview(
+                migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, all, notes, design);
+    }
+
     public PlanPreview withNote(String note) {
         List<String> all = Stream.concat(notes.stream(), Stream.of(note)).toList();
         return new PlanPreview(

@@ -18,6 +18,10 @@ public record MoveDesign(
         this(slicing, structures, noCanary, false);
     }
 
+    public MoveDesign under(DirectSql terms) {
+        return new MoveDesign(slicing, structures, noCanary, !terms.allow());
+    }
+
     public MoveDesign(Slicing slicing, String structures) {
         this(slicing, structures, null);
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     journal/suspending-a-new-store.md.
  * @param whenDown in a move, what writes do while a new store that has never served is out of reach. The controllers
  *     fill it in at the start.
+ * @param directSql it is no part of a running move's plan, so more writers may be declared gone later. The design keeps the choice.
  */
 public record Plan(
         String migration,
@@ -37,11 +38,54 @@ public record Plan(
         @Nullable String addToOld,
         @Nullable Placement placement,
         @Nullable Duration detachAfter,
-        @Nullable WhenDown whenDown) {
+        @Nullable WhenDown whenDown,
+        @Nullable DirectSql directSql) {
+
+    /** One that says nothing of direct SQL. */
+    public Plan(
+            String migration,
+            String dataset,
+            Duration reversibleFor,
+            String store,
+            List<String> keep,
+            List<String> dropAtContract,
+            @Nullable String create,
+            List<TableSpec> tables,
+            @Nullable String record,
+            @Nullable String normalize,
+            @Nullable String addToOld,
+            @Nullable Placement placement,
+            @Nullable Duration detachAfter,
+            @Nullable WhenDown whenDown) {
+        this(
+                migration,
+                dataset,
+                reversibleFor,
+                store,
+                keep,
+                dropAtContract,
+                create,
+                tables,
+                record,
+                normalize,
+                addToOld,
+                placement,
+                detachAfter,
+                whenDown,
+                null);
+    }
+
+    public DirectSql directSqlOrDefault() {
+        return directSql == null ? DirectSql.REFUSED : directSql;
+    }
+
+    public Plan withDirectSql(@Nullable DirectSql terms) {
+        return with(create, whenDown, terms);
+    }
 
     /** With this choice, unless it names its own. */
     public Plan whenDownOr(@Nullable WhenDown choice) {
-        return with(create, whenDown == null ? choice : whenDown);
+        return with(create, whenDown == null ? choice : whenDown, directSql);
     }
 
     /** A stored plan that names no choice is from the second release, whose moves the third went on to suspend. */
@@ -50,10 +94,10 @@ public record Plan(
     }
 
     public Plan creating(String sql) {
-        return with(sql, whenDown);
+        return with(sql, whenDown, directSql);
     }
 
-    private Plan with(@Nullable String sql, @Nullable WhenDown choice) {
+    private Plan with(@Nullable String sql, @Nullable WhenDown choice, @Nullable DirectSql terms) {
         return new Plan(
                 migration,
                 dataset,
@@ -68,7 +112,8 @@ public record Plan(
                 addToOld,
                 placement,
                 detachAfter,
-                choice);
+                choice,
+                terms);
     }
 
     public boolean keeps(TableSpec table) {

@@ -42,6 +42,7 @@ import dev.switchback.stores.postgres.move.PostgresRemnant;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.move.SpareRemnant;
 import dev.switchback.stores.postgres.plan.Amender;
+import dev.switchback.stores.postgres.plan.DirectWriters;
 import dev.switchback.stores.postgres.plan.Drafter;
 import dev.switchback.stores.postgres.plan.FreshColumns;
 import dev.switchback.stores.postgres.plan.LookAhead;
@@ -117,7 +118,10 @@ public final class PostgresDriver implements StoreDriver {
             });
             FreshColumns.await(inspector, request.store(), names);
             replication.ofMove(target);
-            return new MovePlanner(inspector, request, target).preview();
+            return new MovePlanner(inspector, request, target)
+                    .preview()
+                    .withWarnings(new DirectWriters(inspector, request.store(), names)
+                            .against(request.plan().directSqlOrDefault()));
         }
         Plan plan = request.plan();
         if ((plan.record() == null || plan.tables().isEmpty())

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
@@ -79,7 +80,8 @@ final class Fixtures {
                 optional(to, "add"),
                 placement,
                 null,
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                DirectSql.ALLOWED);
     }
 
     private static List<String> names(JsonNode list) {

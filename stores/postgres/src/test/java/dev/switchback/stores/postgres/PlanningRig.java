@@ -15,6 +15,7 @@ import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
@@ -110,7 +111,8 @@ final class PlanningRig implements AutoCloseable {
                 to.addToOld(),
                 placement,
                 null,
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                DirectSql.ALLOWED);
         return new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards));
     }
 
