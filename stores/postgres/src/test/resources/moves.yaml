@@ -35,6 +35,8 @@ copies:
       CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM parts_high; RETURN NEW; END $$;
       CREATE TRIGGER everywhere BEFORE INSERT ON parts FOR EACH ROW EXECUTE FUNCTION tidy();
       CREATE TRIGGER here BEFORE UPDATE ON parts_high FOR EACH ROW EXECUTE FUNCTION tidy();
+      COMMENT ON TRIGGER everywhere ON parts IS 'Tidies. switchback: keeps to its thing_id (3c3a8ad7)';
+      COMMENT ON TRIGGER here ON parts_high IS 'switchback: keeps to its thing_id (3c3a8ad7)';
       COMMENT ON TABLE parts_high IS 'a'; COMMENT ON INDEX renamed IS 'b';
       GRANT REFERENCES ON parts_low TO application;
 
@@ -134,6 +136,7 @@ copies:
       CREATE CONSTRAINT TRIGGER at_commit AFTER UPDATE ON things DEFERRABLE FOR EACH ROW EXECUTE FUNCTION look();
       ALTER TABLE things DISABLE TRIGGER "off WHEN idle";
       ALTER TABLE parts ENABLE ALWAYS TRIGGER always;
+      COMMENT ON TRIGGER always ON parts IS 'switchback: keeps to its thing_id (4b0bb19e)';
       COMMENT ON TRIGGER counted ON things IS 'a'; COMMENT ON TRIGGER at_commit ON things IS 'b';
     on_shard: ["INSERT INTO things (name) VALUES ('a');"]
 
@@ -218,7 +221,7 @@ remarks:
       CREATE FUNCTION count_report() RETURNS trigger LANGUAGE plpgsql AS $$
         BEGIN UPDATE things SET reports = reports + 1 WHERE id = NEW.boss; RETURN NULL; END $$;
       CREATE TRIGGER counting AFTER INSERT ON things FOR EACH ROW EXECUTE FUNCTION count_report();
-    warns: [counting on public.things uses the dataset's tables without its row's id]
+    warns: [counting on public.things may use rows of the dataset without its row's id]
     no_canary: true
     has: [TRIGGER counting]
 
@@ -228,7 +231,7 @@ remarks:
       CREATE FUNCTION one_each() RETURNS trigger LANGUAGE plpgsql AS $$
         BEGIN ASSERT NOT EXISTS (SELECT FROM things WHERE room = NEW.room AND id <> NEW.id); RETURN NEW; END $$;
       CREATE TRIGGER one_each BEFORE INSERT ON things FOR EACH ROW EXECUTE FUNCTION one_each();
-    warns: [one_each on public.things uses the dataset's tables without its row's id]
+    warns: [one_each on public.things may use rows of the dataset without its row's id]
     no_canary: true
 
   a trigger that writes its own record, towards two shards:
@@ -236,7 +239,7 @@ remarks:
       CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE things SET name = name WHERE id = NEW.thing_id; RETURN NULL; END $$;
       CREATE TRIGGER touching AFTER INSERT ON parts FOR EACH ROW EXECUTE FUNCTION touch();
     new_shards: 2
-    warns: [will see only the records on its own shard]
+    has: [TRIGGER touching]
 
   a key between records:
     setup: &boss ALTER TABLE things ADD boss integer REFERENCES things;

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
@@ -72,5 +73,14 @@ public final class Inspection {
      * @param changes what was found, in words
      * @param follows the number of the last amendment that it takes in, which restored controllers may lack; 0 from an earlier release
      */
-    public record Amended(Layout layout, String structures, List<String> changes, int follows) {}
+    public record Amended(
+            Layout layout,
+            String structures,
+            List<String> changes,
+            int follows,
+            @Nullable Blocker noCanary) {
+        public Amended(Layout layout, String structures, List<String> changes, int follows) {
+            this(layout, structures, changes, follows, null);
+        }
+    }
 }

@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,20 @@ class AmendedSequenceTest {
 
             assertThatThrownBy(rig.awaitFault("schema_changed")::inspectAmendment)
                     .hasMessageContaining("begun to use the sequence public.bills_number_seq");
+        }
+    }
+
+    @Test
+    void andAFormatOfOneThatHasJumpedUntilItIsDeclaredToFit() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                        "CREATE TABLE bills (id bigserial PRIMARY KEY, number text)",
+                        Json.MAPPER.readTree("{\"bills\": [\"id\"]}"))
+                .start()
+                .fill()) {
+            rig.old.alter(
+                    "ALTER TABLE bills ALTER number SET DEFAULT to_char(nextval('bills_id_seq'), 'FM000000000000')");
+            Declaring.asRefused(rig.awaitFault("schema_changed")::inspectAmendment, rig.old);
+            assertThat(rig.amend().faults()).isEmpty();
         }
     }
 }

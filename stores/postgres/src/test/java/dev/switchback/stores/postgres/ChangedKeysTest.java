@@ -51,6 +51,29 @@ class ChangedKeysTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonb_build_object('n', k, 'product', product, 'price', price) | items i(order_id, k, product)            | false
+            jsonb_build_object('n', (k)[1], 'product', product, 'price', price) | (SELECT *, ARRAY[place] FROM items) i(order_id, place, product, price, k) | false
+            jsonb_build_object('n', to_jsonb(i) -> 'place', 'product', product, 'price', price) | items i            | false
+            to_jsonb(i) - 'order_id' - 'place' ++ jsonb_build_object('n', place) | items i                           | true
+            jsonb_build_object('n', i.place, 'product', product, 'price', price * 1) | items AS i                 | true
+            """)
+    void howeverTheRecordIsSpelled(String element, String source, boolean freesThePrice) throws SQLException {
+        ObjectNode plan = ((ObjectNode) items("place", "(order_id, product)"))
+                .put("record", """
+                SELECT o.id, (SELECT coalesce(jsonb_agg(%s ORDER BY 1), '[]') FROM %s WHERE order_id = o.id) AS lines FROM orders o""".formatted(element.replace("++", "||"), source))
+                .put(
+                        "normalize",
+                        "SELECT id, (SELECT coalesce(jsonb_agg(l ORDER BY l -> 'n'), '[]') FROM jsonb_array_elements(lines) l) AS lines FROM record");
+        try (Rig rig = new Rig(SCHEMA + FOLLOWING, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(plan));
+            assertThatThrownBy(() -> rig.database.write("UPDATE items SET place = 5 - place"))
+                    .hasMessageContaining("refunded");
+            rig.database.write("UPDATE items SET price = 1" + (freesThePrice ? "" : " WHERE order_id = 2"));
+        }
+    }
+
     @Test
     void andWhatATriggerWouldTakeForADelete() throws SQLException {
         try (Rig rig = new Rig(SCHEMA + """

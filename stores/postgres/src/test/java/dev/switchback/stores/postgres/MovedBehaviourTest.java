@@ -24,15 +24,26 @@ class MovedBehaviourTest {
                 "ALTER TABLE things ALTER code SET DEFAULT 'A-' || lpad(nextval('counter')::text, 6, '0')",
                 "ALTER TABLE things ALTER code SET DEFAULT to_char(nextval('counter'), 'FM000000')",
                 "ALTER TABLE things ALTER code TYPE varchar(8), ALTER code SET DEFAULT 'A-' || nextval('counter')",
+                "ALTER TABLE things ALTER number SET DEFAULT nextval('counter') * 7919 % 1000000",
+                "ALTER TABLE things ALTER number SET DEFAULT nextval('counter'), ADD shown text GENERATED ALWAYS AS (lpad(number::text, 6, '0')) STORED",
+                "ALTER SEQUENCE counter OWNED BY things.code",
+                "NEW.number := nextval('counter'); NEW.code := lpad(NEW.number::text, 6, '0')",
+                "NEW.code := formatted(nextval('counter'))",
+                "NEW.code := to_char(now(), 'YY') || lpad(currval('counter')::text, 6, '0')",
                 "NEW.code := right('000000' || nextval('public.counter'), 6)",
                 "NEW.code := lpad(nextval('counter')::text, 6, '0') || '-' || NEW.id % 10",
+                "DECLARE drawn bigint := nextval('counter'); BEGIN NEW.number := drawn; END",
+                "DECLARE a bigint; number bigint; BEGIN SELECT nextval('counter') INTO a; number = a + 1; NEW.number := number; END",
+                "DECLARE n bigint := nextval('counter'); BEGIN NEW.code := to_char(now(), 'YY') || lpad(n::text, 6, '0'); END",
                 "NEW.code := lpad((nextval('counter') % 1000000)::text, 6, '0')",
                 "DECLARE n bigint := nextval('counter'); BEGIN n := n * 10 + n % 7; NEW.code := lpad(n::text, 8, '0'); END",
                 "DECLARE n bigint := nextval('counter'); BEGIN NEW.code := n % 7 || to_char(n, 'FM000000'); END"
             })
     void aNumberOfFixedWidthNeedsASequenceThatKnowsIt(String numbering) throws SQLException {
         try (PlanningRig rig = rig(numbering.startsWith("ALTER") ? numbering : TRIGGER.formatted(numbering, ""))) {
-            assertThatThrownBy(rig::plan).hasMessageContainingAll("things.code", "MAXVALUE");
+            assertThatThrownBy(rig::plan)
+                    .hasMessageContainingAll(
+                            numbering.startsWith("ALTER") ? "things." : "fill()", "public.counter MAXVALUE");
 
             rig.old.getFirst().alter("ALTER SEQUENCE counter MAXVALUE 999999");
             rig.expand();
@@ -55,9 +66,7 @@ class MovedBehaviourTest {
             strings = {
                 "NEW.number := nextval('counter')",
                 "IF NEW.number IS NULL THEN SELECT nextval('\"counter\"'::regclass) INTO new.\"number\"; END IF",
-                "NEW.number = coalesce(NEW.number, nextval('counter'))",
-                "DECLARE drawn bigint := nextval('counter'); BEGIN NEW.number := drawn; END",
-                "DECLARE a bigint; number bigint; BEGIN SELECT nextval('counter') INTO a; number = a + 1; NEW.number := number; END"
+                "NEW.number = coalesce(NEW.number, nextval('counter'))"
             })
     void theBlockFitsAColumnThatATriggerFills(String statement) throws SQLException {
         try (PlanningRig rig = rig(TRIGGER.formatted(statement, ""))) {
@@ -69,7 +78,7 @@ class MovedBehaviourTest {
     }
 
     @Test
-    void whatIsOnlyComputedFromTheNumberDoesNotNarrowIt() throws SQLException {
+    void whatIsDeclaredToTakeAnyNumberDoesNotNarrowIt() throws SQLException {
         try (PlanningRig rig = rig(
                 TRIGGER.formatted("""
                 DECLARE n bigint := nextval('counter'); y text := to_char(now(), 'YYYY'); turn bigint := nextval('counter');
@@ -78,6 +87,7 @@ class MovedBehaviourTest {
                 NEW.digit := mod(1 + nextval('counter'), 4);
                 NEW.block := n / 1000000; NEW.letter := n % 7; NEW.code := y || to_char(now(), 'MM') || n; END""", "")
                         + "; ALTER TABLE things ADD digit smallint, ADD block smallint, ADD letter char(1), ALTER code TYPE text")) {
+            Declaring.asRefused(rig::plan, rig.old.getFirst());
             rig.expand();
             assertThat(rig.next.getFirst().texts("SELECT nextval('counter') > 1000000000"))
                     .containsExactly("t");
@@ -85,12 +95,12 @@ class MovedBehaviourTest {
     }
 
     @Test
-    void butAFormatOfAVariableDoes() throws SQLException {
-        try (PlanningRig rig = rig(TRIGGER.formatted(
-                        "DECLARE n bigint := nextval('counter'); BEGIN NEW.code := to_char(now(), 'YY') || lpad(n::text, 6, '0'); END",
-                        "")
-                + "; ALTER TABLE things ALTER code TYPE text")) {
-            assertThatThrownBy(rig::plan).hasMessageContaining("only so many digits");
+    void aSequenceThatNoTableUsesMayBeDeclaredToStay() throws SQLException {
+        try (PlanningRig rig = rig("SELECT nextval('counter')")) {
+            Declaring.asRefused(rig::plan, rig.old.getFirst());
+            rig.expand();
+            assertThat(rig.next.getFirst().texts("SELECT to_regclass('counter') IS NULL"))
+                    .containsExactly("t");
         }
     }
 
@@ -117,13 +127,10 @@ class MovedBehaviourTest {
     }
 
     @Test
-    void aSequenceThatOnlyTheApplicationCallsIsNamedUntilAColumnOwnsIt() throws SQLException {
+    void aSequenceThatOnlyTheApplicationCallsIsRefusedUntilAColumnOwnsIt() throws SQLException {
         try (PlanningRig rig = rig(
                 "CREATE SEQUENCE things_seq INCREMENT 50; SELECT nextval('things_seq'); CREATE TABLE other (id serial); INSERT INTO other DEFAULT VALUES")) {
-            assertThat(rig.plan().warnings())
-                    .singleElement()
-                    .satisfies(warning -> assertThat(warning.message()).contains("public.things_seq"))
-                    .satisfies(warning -> assertThat(warning.next()).contains("OWNED BY"));
+            assertThatThrownBy(rig::plan).hasMessageContaining("public.things_seq OWNED BY");
 
             rig.old.getFirst().alter("ALTER SEQUENCE things_seq OWNED BY public.things.id");
 
@@ -165,9 +172,9 @@ class MovedBehaviourTest {
         try (PlanningRig rig = rig(TRIGGER.formatted("EXECUTE 'DELETE FROM ' || TG_TABLE_NAME || '_log'", ""))) {
             assertThat(rig.plan().warnings())
                     .extracting(Blocker::message)
-                    .singleElement()
-                    .asString()
-                    .contains("public.fill()");
+                    .satisfiesExactlyInAnyOrder(
+                            first -> assertThat(first).contains("public.fill()"),
+                            second -> assertThat(second).contains("no canary"));
         }
     }
 

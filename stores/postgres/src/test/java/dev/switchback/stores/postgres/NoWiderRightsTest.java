@@ -40,7 +40,8 @@ class NoWiderRightsTest {
 
     @Test
     void defaultPrivilegesGiveNothingOfOurs() throws SQLException {
-        try (Rig rig = migrating(DEFAULTS + PAY + HIDDEN)) {
+        try (Rig rig =
+                migrating(DEFAULTS + PAY + HIDDEN + "COMMENT ON SCHEMA hr IS 'switchback: trusts application.';")) {
             rig.database.write(FAIL_IF_ANY_SHOWS);
             assertThat(rig.database.texts("""
                             WITH ours AS (SELECT oid FROM pg_namespace WHERE nspname ~ '^switchback(fn|sql)?_')
@@ -122,5 +123,29 @@ class NoWiderRightsTest {
         Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}")).adopt();
         return rig.expand(rig.draft("ALTER TABLE hr.pay ALTER amount SET NOT NULL"))
                 .copy();
+    }
+
+    /** Past 2^31 transactions an old row's age is negative. A table that a new one refers to has a new row in any case. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whoeverMayDumpTheDatasetGetsTheNewTablesAndNoOthers(boolean hasWrapped) throws SQLException {
+        try (Rig rig = new Rig("""
+                CREATE TABLE desks (id integer PRIMARY KEY, floor integer);
+                CREATE TABLE floors (floor integer PRIMARY KEY);
+                CREATE TABLE salaries (cents integer);
+                REVOKE ALL ON floors, salaries FROM application""", Json.MAPPER.readTree("{\"desks\": [\"id\"]}")).adopt()) {
+            rig.database.alter(
+                    "GRANT USAGE ON SCHEMA switchback_things TO application; ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE ALL ON TABLES FROM application");
+            rig.database.alterAsSuperuser(
+                    hasWrapped
+                            ? "ALTER FUNCTION age(xid) RENAME TO real_age; CREATE FUNCTION pg_catalog.age(xid) RETURNS integer RETURN -1"
+                            : "");
+            rig.expand(Fixtures.plan(Json.MAPPER.readTree("""
+                    {"create": "CREATE TABLE seats (id integer PRIMARY KEY, floor integer REFERENCES floors) PARTITION BY HASH (id); CREATE TABLE all_seats PARTITION OF seats FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+                     "tables": {"seats": {"record_key": ["id"]}}, "record": "SELECT id, floor FROM seats"}""")));
+
+            assertThat(rig.database.texts("""
+                    SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND has_table_privilege('application', format('%I.%I', schemaname, tablename), 'SELECT')""")).containsExactlyInAnyOrder("desks", "seats", "all_seats");
+        }
     }
 }

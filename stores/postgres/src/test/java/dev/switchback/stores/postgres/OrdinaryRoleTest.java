@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
@@ -108,6 +109,8 @@ class OrdinaryRoleTest {
     @CsvSource(delimiter = '|', textBlock = """
             GRANT CREATE ON SCHEMA public TO PUBLIC                                                                              | REVOKE CREATE ON SCHEMA public FROM PUBLIC
             DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO PUBLIC', current_database()); END $$                      | REVOKE CREATE ON DATABASE
+            GRANT CREATE ON SCHEMA public TO application                                                                         | REVOKE CREATE ON SCHEMA public FROM application
+            DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO application', current_database()); END $$                 | REVOKE CREATE ON DATABASE
             CREATE FUNCTION cardinality(point[]) RETURNS integer RETURN 0; ALTER FUNCTION cardinality(point[]) OWNER TO application | DROP ROUTINE cardinality(point[])
             """)
     void aSearchPathThatOthersCanWriteIsRefused(String exposure, String remedy) throws SQLException {
@@ -128,6 +131,17 @@ class OrdinaryRoleTest {
                                         .satisfies(blocker ->
                                                 assertThat(blocker.next()).startsWith(remedy)));
             }
+        }
+    }
+
+    @Test
+    void aSchemasOwnerMayDeclareARoleTrusted() throws SQLException {
+        try (Rig rig = new Rig(
+                SHOPS + "; GRANT CREATE ON SCHEMA public TO application",
+                Json.MAPPER.readTree("{\"items\": [\"id\"]}"))) {
+            rig.database.alter("COMMENT ON SCHEMA public IS 'switchback: trusts application_2.'");
+            Declaring.asRefused(rig::adopt, rig.database);
+            assertThatCode(rig::adopt).doesNotThrowAnyException();
         }
     }
 }

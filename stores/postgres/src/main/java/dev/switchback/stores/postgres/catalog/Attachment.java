@@ -65,6 +65,10 @@ public record Attachment(
         return kind == Kind.CHECK && !valid;
     }
 
+    public boolean isUniqueOnOneColumn() {
+        return kind == Kind.UNIQUE && ordersEveryRow && valid && key.size() == 1 && relation.equals(table);
+    }
+
     public String dropConstraintFrom(String copy) {
         return "ALTER TABLE " + copy + " DROP CONSTRAINT " + Sql.identifier(name) + ";";
     }

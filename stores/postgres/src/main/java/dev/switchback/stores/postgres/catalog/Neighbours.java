@@ -51,8 +51,8 @@ public record Neighbours(Session session, Names names) {
     }
 
     /** For a transaction that has just run a plan's SQL. */
-    public void afterCreatingLayout() {
-        runEach(installed().render("catalog/backups#grants_on_new_tables"));
+    public void afterCreatingLayout(List<CatalogChange.Added> made) {
+        runEach(CatalogChange.Added.asArrays(installed(), made).render("catalog/backups#grants_on_new_tables"));
         runEach(installed().render("catalog/backups#grants"));
     }
 
@@ -113,6 +113,7 @@ public record Neighbours(Session session, Names names) {
         Scope scope = names.scope()
                 .with("tables", tables)
                 .with("stagingName", Sql.literal(Sql.identifier(names.staging())))
+                .with("lockedByUs", new Scope().render("catalog/backups#locked_by_us"))
                 .with("grantee", new Scope().render("catalog/backups#grantee"))
                 .with("stateName", Sql.literal(names.state()))
                 .with("codeName", Sql.literal(names.code()))

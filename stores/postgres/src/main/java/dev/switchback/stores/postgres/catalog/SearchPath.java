@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class SearchPath {
     private SearchPath() {}
 
-    /** A way onto the path. It is not {@code certain} to be a fault if somebody chose the role that has it. */
-    public record Exposure(boolean certain, String message, String next) {}
+    /** A way onto the path. */
+    public record Exposure(String message, String next) {}
 
     /** Gives the session's transaction the path for the functions that it creates. */
     public static void guard(Session session) {
@@ -32,7 +32,6 @@ public final class SearchPath {
 
     public static void requireSafe(Session session, List<String> tables) {
         Refusals.throwIfAny(exposures(session, tables).stream()
-                .filter(Exposure::certain)
                 .map(each -> Blocker.of("unsafe_search_path", each.message(), each.next()))
                 .toList());
     }

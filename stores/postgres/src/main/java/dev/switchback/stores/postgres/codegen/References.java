@@ -1,7 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.stores.postgres.catalog.Lineage;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
@@ -11,7 +10,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -55,28 +54,36 @@ record References(Blueprint blueprint) {
         return ofTrigger.with("hasList", hasList(table)).render(TEMPLATES + "note_update");
     }
 
-    /** The columns that tell this table's rows apart, and those that the other layout's keys are computed from. */
+    /** The columns that tell this table's rows apart, and those that the other layout's keys may be computed from. */
     List<String> keyColumns(MappedTable table) {
         if (!hasList(table)) {
             return table.identity();
         }
         boolean isOld = blueprint.old().has(table.name());
-        Blueprint.Migration migration = blueprint.migration();
-        Mapping own = isOld || migration == null ? blueprint.old() : migration.next();
-        List<MappedTable> others = isOld
-                ? counterparts(blueprint.newTables(), other -> reads(other, table.field()))
-                : counterparts(blueprint.droppedTables(), other -> reads(table, other.field()));
-        Set<String> sources = new Lineage(Stream.concat(
-                                Stream.ofNullable(own.layout().record()),
-                                others.stream().map(MappedTable::rows))
-                        .toList())
-                .behind(Stream.concat(
-                                others.stream().flatMap(other -> other.identity().stream()), keysInOldStore(table))
-                        .toList());
+        List<MappedTable> others = (isOld
+                        ? counterparts(blueprint.newTables(), other -> reads(other, table.field()))
+                        : counterparts(blueprint.droppedTables(), other -> reads(table, other.field())))
+                .stream().filter(References::hasList).toList();
+        List<String> keys = Stream.concat(
+                        others.stream().flatMap(other -> other.identity().stream()), keysInOldStore(table))
+                .toList();
+        List<String> sources = keys.isEmpty() ? List.of() : sourcesOf(keys, table, others);
         return Stream.concat(
                         table.identity().stream(), table.storedNames().stream().filter(sources::contains))
                 .distinct()
                 .toList();
+    }
+
+    /** Only a table that no query fills has its columns as fields of the same names. */
+    private List<String> sourcesOf(List<String> keys, MappedTable table, List<MappedTable> others) {
+        if (others.stream().anyMatch(other -> other.source() == TableSpec.Source.QUERY)) {
+            return others.stream().allMatch(other -> other.rows().equals(table.rows())) ? keys : table.storedNames();
+        }
+        Blueprint.Migration migration = blueprint.migration();
+        Mapping own = migration == null || blueprint.old().has(table.name()) ? blueprint.old() : migration.next();
+        return table.source() == TableSpec.Source.QUERY
+                ? new KeySources(table, keys).in(Objects.toString(own.layout().record(), ""))
+                : keys;
     }
 
     /** For a table of a move's new store, the keys of the tables that it may stand for. */
@@ -94,6 +101,8 @@ record References(Blueprint blueprint) {
                                                         && kept.field().equals(keys.getKey()))))
                         .toList();
         return counterparts(replaced, keys -> reads(table, keys.getKey())).stream()
+                .filter(keys ->
+                        !keys.getValue().equals(blueprint.keys().slicing().keyColumns()))
                 .flatMap(keys -> keys.getValue().stream());
     }
 

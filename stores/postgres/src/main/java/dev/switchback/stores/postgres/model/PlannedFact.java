@@ -34,19 +34,17 @@ public record PlannedFact(
                         .withInner()
                         .skip(1)
                         .limit(1)
-                        .flatMap(list -> list.values().stream())
+                        .flatMap(list -> list.withInner())
+                        .flatMap(part -> part.terms().stream())
+                        .filter(term -> !term.is("(", ","))
                         .forEach(column -> columns.computeIfAbsent(fact.shortNameOfTable(), _ -> new ArrayList<>())
-                                .add(column.name()));
+                                .add(column.text()));
             }
         }
         return columns;
     }
 
     private String shortNameOfTable() {
-        return Phrase.statements(Objects.toString(root, holder))
-                .getFirst()
-                .terms()
-                .getLast()
-                .text();
+        return Phrase.lastName(Objects.toString(root, holder));
     }
 }

@@ -37,16 +37,15 @@ public record SequenceState(String name, Options options, Span span, long taken,
         }
     }
 
-    /** A column that a sequence feeds. {@code holds} is its limit, if it takes the values as they are. One of {@code fixedWidth} formats them. */
+    /** A column that a sequence feeds. {@code holds} is its limit, if it takes the values as they are. */
     public record Draw(
             String sequence,
             String table,
             String column,
-            @Nullable Long holds,
-            boolean fixedWidth) {
+            @Nullable Long holds) {
         /** Needs an empty search path. */
         public static List<Draw> all(Session session) {
-            return session.records(withHolds().render("plan/survey#draws"), Draw.class);
+            return session.records(scope().render("plan/sequences#draws"), Draw.class);
         }
 
         public boolean isPlainlyOf(String name) {
@@ -65,7 +64,6 @@ public record SequenceState(String name, Options options, Span span, long taken,
                     "give it the tables' owner, with ALTER SEQUENCE ... OWNER TO");
         }
         Optional<Skips.Skip> skip = new Skips(names).of(session, name);
-        requireOwnLimit(name, skip.map(Skips.Skip::max).orElse(options.max()), draws);
         List<String> stretches = skip.map(
                         each -> List.of("WHERE %1$s <= " + each.cap(), "WHERE %1$s > " + each.given()))
                 .orElse(List.of(""));
@@ -89,22 +87,6 @@ public record SequenceState(String name, Options options, Span span, long taken,
                 skip.map(Skips.Skip::given).orElse(0L),
                 widths(session, feeds, old),
                 feeds);
-    }
-
-    /** The new store's values jump, and a format would cut them short. Only its author knows how many digits it shows. */
-    private static void requireOwnLimit(String name, long max, List<Draw> draws) {
-        for (Draw draw : draws) {
-            if (draw.sequence().equals(name)
-                    && draw.fixedWidth()
-                    && (max == Long.MAX_VALUE || max == Integer.MAX_VALUE)) {
-                throw ProblemException.refused(
-                        "unsupported_sequence",
-                        draw.table() + "." + draw.column() + " has room for only so many digits of " + name
-                                + ", which has no MAXVALUE of its own, so the new store's numbers could repeat or fail",
-                        "on each old shard, run ALTER SEQUENCE " + name
-                                + " MAXVALUE with the highest number that fits");
-            }
-        }
     }
 
     /** What it gives out next, or would if its columns held nothing higher. */
@@ -154,6 +136,12 @@ public record SequenceState(String name, Options options, Span span, long taken,
     private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
         return session.records(
                 Holder.scope().render("plan/survey#widths"), Width.class, Json.text(Holder.in(old, feeds)));
+    }
+
+    /** For sequences.sql. */
+    public static Scope scope() {
+        Scope scope = withHolds().with("assignment", new Scope().render("plan/sequences#assignment"));
+        return scope.with("drawn", scope.render("plan/sequences#drawn"));
     }
 
     private static Scope withHolds() {

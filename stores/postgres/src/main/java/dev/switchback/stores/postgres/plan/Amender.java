@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out an amendment, and tries it on the first shard of each store in a transaction that is rolled back. */
 public record Amender(Inspector inspector, Inspection.OfAmendment request) {
@@ -80,6 +81,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
             alteration = alteration.withRecord(rehearsed.old().fields(), rehearsed.fields());
         }
         Layout next = withAddedColumns(alteration);
+        Blocker noCanary = move == null ? null : checkBehaviour(move, next, alteration);
         rehearse(
                 move == null,
                 next,
@@ -91,7 +93,27 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 next,
                 Json.text(alteration),
                 Stream.concat(alreadyFound.stream(), survey.changes().stream()).toList(),
-                Stamp.numberOf(request.earlier()));
+                Stamp.numberOf(request.earlier()),
+                noCanary);
+    }
+
+    private @Nullable Blocker checkBehaviour(MoveOrders move, Layout next, Alteration alteration) {
+        AmendedBehaviour behaviour = new AmendedBehaviour(
+                request.slicing(),
+                move.design(),
+                alteration.redefinitions().stream()
+                        .filter(each -> each.amendment() > Stamp.numberOf(request.earlier()))
+                        .toList());
+        return !behaviour.bringsCode()
+                ? null
+                : Stream.of(
+                                inspector.onEveryShard(
+                                        request.store(), (session, _) -> behaviour.check(session, request.old())),
+                                inspector.onEveryShard(move.store(), (session, _) -> behaviour.check(session, next)))
+                        .flatMap(List::stream)
+                        .flatMap(List::stream)
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Runs the check on the amended tables. */
@@ -128,6 +150,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                     .map(each -> Blocker.of(each.code(), each.message(), AlterationSurvey.MAP_IT))
                     .toList()));
         }
+        new StaleReads(session, blueprint.old(), blueprint).requireNone();
         Carry carry = new Carry(blueprint, new Changes(session, names()).found());
         requireSameRecords(
                 session,

@@ -8,7 +8,6 @@ import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -58,29 +57,6 @@ record Crossings(Remarks remarks) {
                 "until then it fires in the old store for writes to either store, and must not change the row; move its work into the application");
     }
 
-    /** A trigger that is carried over sees only its own shard, and may write only the slices that its store serves. */
-    void triggerOnMovingTables(Attachment trigger, String placement, boolean leavesItsRecord, boolean splitsShards) {
-        String subject = "the " + trigger.label() + " uses the dataset's tables";
-        String without = subject + " without its row's " + placement;
-        if (splitsShards && leavesItsRecord) {
-            throw ProblemException.refused(
-                    "unsupported_table",
-                    without + ", so after cutover it would miss the records that land on other shards",
-                    "have it find rows by " + placement + " too, or move its work into the application");
-        } else if (splitsShards) {
-            remarks.warn(
-                    CODE,
-                    subject + ", and after cutover will see only the records on its own shard",
-                    "make sure that it uses only rows with its own row's " + placement);
-        } else if (leavesItsRecord) {
-            remarks.warn(
-                    NO_CANARY,
-                    without
-                            + ", so there can be no canary: each store would run it on its own copy of the other's records",
-                    "cut over all at once, with no --percent");
-        }
-    }
-
     static ProblemException triggerByDepth(Attachment trigger, Attachment key) {
         return ProblemException.refused(
                 "unsupported_table",
@@ -98,7 +74,6 @@ record Crossings(Remarks remarks) {
         Set<String> labels = carried.stream().map(Definition::label).collect(Collectors.toSet());
         session.records(Definitions.scope().render("plan/survey#dependents"), Dependent.class, (Object) names)
                 .forEach(dependent -> warnOf(dependent, labels.contains(dependent.label())));
-        warnOfCalledSequences(session, moved.getFirst(), carried);
         String[] words = moved.stream().map(Table::shortName).toArray(String[]::new);
         for (Routine routine : session.records(
                 Definitions.scope().render("plan/survey#functions_naming"), Routine.class, names, words)) {
@@ -121,17 +96,6 @@ record Crossings(Remarks remarks) {
                         + ". It stays in the old store, where it fails after contract.");
             }
         }
-    }
-
-    private void warnOfCalledSequences(Session session, Table root, List<Definition> carried) {
-        session.texts(new Scope().render("plan/surroundings#called_sequences"), root.schema()).stream()
-                .filter(name ->
-                        carried.stream().noneMatch(each -> each.identity().equals(name)))
-                .forEach(name -> remarks.warn(
-                        CODE,
-                        "the sequence " + name
-                                + " stays, since no table uses it. If the application calls it for these tables, that fails after cutover",
-                        "if so, have it move: ALTER SEQUENCE " + name + " OWNED BY the column that it fills"));
     }
 
     private void warnOf(Dependent dependent, boolean carried) {

@@ -109,6 +109,8 @@ record Destination(
         TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
         List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
+        blocks.forEach(block -> new SequenceUses(session, refusals)
+                .requireRoom(block.name(), block.options().max(), planned::containsKey));
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);
         Safeguards.of(session, origin.mapping(), origin.doomed(), planned.keySet())

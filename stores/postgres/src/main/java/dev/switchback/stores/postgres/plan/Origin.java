@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -191,9 +192,16 @@ record Origin(
                         "the sequence " + draw.sequence() + " also feeds " + draw.table() + "." + draw.column()
                                 + ", which stays. Each store gets its own copy, and the old one keeps a MAXVALUE below the new one's values, also after contract",
                         "give " + draw.table() + " a sequence of its own before contract"));
-        return names.stream()
+        List<SequenceState> states = names.stream()
                 .map(name -> SequenceState.read(session, real, name, draws.getOrDefault(true, List.of()), old))
                 .toList();
+        Predicate<String> moves = name -> moved.contains(name)
+                || cargo.objects().stream().anyMatch(each -> each.identity().equals(name));
+        SequenceUses uses = new SequenceUses(session, new Refusals());
+        states.forEach(state -> uses.requireRoom(state.name(), state.options().max(), moves));
+        uses.requireStaying(old.root().table().schema(), moves);
+        uses.refusals().throwIfAny();
+        return states;
     }
 
     /** A child table's own key counts too, because it orders the record's array. */

@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,17 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides what goes to the new store, and when, and says what does not. */
 final class Packer {
-    /** A field that leaves rows out finds none, as in {@code WHERE room = NEW.room AND id <> NEW.id}. */
-    private static final Pattern EXCLUSION = Pattern.compile(
-            "(?i)(<>|!=|is\\s+distinct\\s+from)\\s*(new|old)\\.(\\w+|\"[^\"]+\")|\\b(new|old)\\.(\\w+|\"[^\"]+\")\\s*(?=<>|!=|is\\s+distinct)");
-
     private static final Pattern AFTER = Pattern.compile(" AFTER (.*?) ON ");
 
     private record Change(String table, String event) {}
@@ -43,6 +40,7 @@ final class Packer {
     private final boolean splitsShards;
     private final Remarks remarks;
     private final Crossings crossings;
+    private final Refusals refusals = new Refusals();
     private final List<Attachment> beforeCopy = new ArrayList<>();
     private final List<Attachment> afterCopy = new ArrayList<>();
     private final List<Attachment> atContract = new ArrayList<>();
@@ -83,6 +81,7 @@ final class Packer {
                 .sorted(Comparator.comparing(Attachment::kind))
                 .forEach(this::place);
         attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
+        refusals.throwIfAny();
         atContract.stream().filter(Attachment::cascades).forEach(this::requireNoTriggerByDepth);
         // A foreign key needs only its tables and their keys.
         Stream.of(beforeCopy, afterCopy, atContract)
@@ -159,38 +158,27 @@ final class Packer {
 
     /** A trigger's function reads the row's columns by name, unseen by the catalog. */
     private Stream<String> fieldsReadBy(Attachment attachment) {
-        return fieldsReadBy(attachment, body -> body);
-    }
-
-    private Stream<String> fieldsReadBy(Attachment attachment, UnaryOperator<String> inPart) {
         return attachment.kind() != Attachment.Kind.TRIGGER
                 ? Stream.empty()
                 : definitions.of(attachment.needs()).stream()
                         .flatMap(used -> Stream.ofNullable(used.body()))
-                        .flatMap(body -> SqlText.mentions(inPart.apply(body)).stream())
+                        .flatMap(body -> SqlText.mentions(body).stream())
                         .filter(mention -> "new".equals(mention.schema()) || "old".equals(mention.schema()))
                         .map(SqlText.Mention::name);
     }
 
-    /** One that uses its own row's fields, and never its placement, reaches other records even in statements that it makes up. */
     private void placeTrigger(Attachment trigger) {
         beforeCopy.add(trigger);
-        List<Definition> functions = functionsOf(trigger);
-        Set<Definition> reached = definitions.closure(functions);
-        if (reached.stream().anyMatch(Definition::holdsRows)) {
-            TriggerReach reach = new TriggerReach(
-                    moved.values(), target.column(), Objects.requireNonNull(moved.get(trigger.table())), reached);
-            String placement = recordKey(trigger.table()).get(target.column());
-            List<String> fields = fieldsReadBy(
-                            trigger, body -> EXCLUSION.matcher(body).replaceAll(" "))
-                    .toList();
-            crossings.triggerOnMovingTables(
-                    trigger,
-                    placement,
-                    (!fields.isEmpty() && !fields.contains(placement))
-                            || functions.stream().anyMatch(reach::leavesItsPlacement),
-                    splitsShards);
-        }
+        Map<String, String> placements = moved.keySet().stream()
+                .collect(Collectors.toMap(
+                        table -> table, table -> recordKey(table).get(target.column())));
+        new OwnPlacement(definitions, placements).doubt(trigger, splitsShards).ifPresent(doubt -> {
+            if (splitsShards) {
+                refusals.add(doubt.code(), doubt.message(), doubt.next());
+            } else {
+                remarks.warn(doubt.code(), doubt.message(), doubt.next());
+            }
+        });
     }
 
     /** Until contract a trigger of ours runs the key's action, and so the AFTER triggers of the rows that it writes fire one level deeper. */
@@ -204,9 +192,7 @@ final class Packer {
                     && changes.stream()
                             .anyMatch(change -> change.table().equals(trigger.table())
                                     && events.group(1).contains(change.event()))
-                    && definitions.closure(functionsOf(trigger)).stream()
-                            .flatMap(function -> SqlText.mentions(Objects.toString(function.body(), "")).stream())
-                            .anyMatch(mention -> mention.name().equals("pg_trigger_depth"))) {
+                    && TriggerText.of(definitions, trigger).names(Set.of("pg_trigger_depth"))) {
                 throw Crossings.triggerByDepth(trigger, key);
             }
         }
@@ -222,13 +208,6 @@ final class Packer {
                     .filter(each -> change.table().equals(each.parent()))
                     .forEach(each -> follow(each, change.event(), changes));
         }
-    }
-
-    /** Its own table is among its needs if it has a condition, which reads only the row. */
-    private List<Definition> functionsOf(Attachment trigger) {
-        return definitions.of(trigger.needs()).stream()
-                .filter(each -> !each.holdsRows())
-                .toList();
     }
 
     private void placeIndex(Attachment index) {

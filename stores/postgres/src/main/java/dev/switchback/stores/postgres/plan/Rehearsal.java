@@ -67,7 +67,7 @@ public record Rehearsal(
         try {
             return run(session, request, id);
         } catch (ProblemException e) {
-            throw Refusals.reworded(e, message -> message.replace(id + ".", ""));
+            throw Refusals.rewordedWhole(e, text -> text.replace(id + ".", ""));
         }
     }
 
@@ -123,14 +123,9 @@ public record Rehearsal(
                     .resolve(Staging.asAfterContract(session, expansion.replacements(), next, alone.old()), null);
         }
         Blueprint blueprint = alone.beside(session, next, expansion, false);
-        return new Outcome(
-                of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK),
-                old,
-                blueprint,
-                dependents,
-                id,
-                !shadowed,
-                handover);
+        Rehearsal sample = of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK);
+        new StaleReads(session, old, blueprint).requireNone();
+        return new Outcome(sample, old, blueprint, dependents, id, !shadowed, handover);
     }
 
     private static void requireSafeguards(Session session, Mapping old, List<Doomed> doomed, Expansion expansion) {

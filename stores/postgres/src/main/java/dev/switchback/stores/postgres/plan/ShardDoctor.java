@@ -65,12 +65,8 @@ public record ShardDoctor(String shard, String url) {
         Neighbours.subscribersAtRisk(session, List.of(), List.of())
                 .forEach(each -> findings.add(Finding.failure(shard, "publication", each.message(), each.next())));
         SearchPath.exposures(session, found)
-                .forEach(each -> findings.add(new Finding(
-                        each.certain() ? Finding.Level.FAILURE : Finding.Level.WARNING,
-                        shard,
-                        "search_path",
-                        each.message(),
-                        each.next())));
+                .forEach(each -> findings.add(
+                        new Finding(Finding.Level.FAILURE, shard, "search_path", each.message(), each.next())));
         Subscriptions.feeding(session, found)
                 .forEach(each -> findings.add(Finding.warning(
                         shard,

@@ -244,7 +244,7 @@ public final class Installer {
                 LayoutId id = migration.layout().id();
                 Expansion expansion = StandIns.expand(session, dataset.layout(), plan, id)
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
-                new Neighbours(session, site.names()).afterCreatingLayout();
+                new Neighbours(session, site.names()).afterCreatingLayout(expansion.objects());
                 session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
                         + scope.with("expansion", Sql.literal(Json.text(expansion)))
                                 .fill("UPDATE ${state}.state SET expansion = ${expansion};"));

@@ -25,6 +25,13 @@ public final class Refusals {
                 .toList()));
     }
 
+    /** Its advice too. */
+    public static ProblemException rewordedWhole(ProblemException refusal, UnaryOperator<String> wording) {
+        return new ProblemException(Problem.refused(reworded(refusal, wording).problem().blockers().stream()
+                .map(each -> new Blocker(each.code(), each.message(), each.keys(), wording.apply(each.next())))
+                .toList()));
+    }
+
     public void add(String code, String message, String next) {
         blockers.add(Blocker.of(code, message, next));
     }

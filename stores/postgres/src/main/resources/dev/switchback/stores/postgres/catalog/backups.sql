@@ -6,6 +6,10 @@
 SELECT objid AS oid, refobjid AS schema FROM pg_depend
 WHERE refclassid = 'pg_namespace'::regclass AND refobjid = ANY (${ourSchemas}) AND classid = 'pg_class'::regclass
 
+-- name: locked_by_us
+-- Those that this transaction has made or altered, and so can alter with no wait. An old row's xmin can look new.
+SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+
 -- name: may_read
 -- A condition on the role r: it sees every row of the tables, and so learns nothing from ours.
 NOT EXISTS (SELECT FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)
@@ -68,21 +72,27 @@ SELECT concat(format('ALTER TABLE %s %s ROW LEVEL SECURITY;', o.oid::regclass, C
                    WHEN keeper = nspowner THEN format('ALTER TABLE %s OWNER TO %s;', o.oid::regclass, keeper::regrole)
                    ELSE format('GRANT ALL ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s; REVOKE CREATE ON SCHEMA %1$s FROM %2$s;',
                                o.schema::regnamespace, keeper::regrole, o.oid::regclass) END) AS statement,
-       age(c.xmin) <= 0 AS is_new, false AS published
+       o.oid IN (${lockedByUs}) AS is_new, false AS published
 FROM (SELECT bool_or(relrowsecurity), min(relowner) FILTER (WHERE relrowsecurity) FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)) dataset(hides, owner),
-     (${ourRelations}) o, LATERAL (SELECT relowner, relrowsecurity, xmin FROM pg_class WHERE oid = o.oid AND relkind = 'r' AND (hides OR relrowsecurity) OFFSET 0) c,
+     (${ourRelations}) o, LATERAL (SELECT relowner, relrowsecurity FROM pg_class WHERE oid = o.oid AND relkind = 'r' AND (hides OR relrowsecurity) OFFSET 0) c,
      LATERAL (SELECT nspowner, CASE WHEN hides AND NOT pg_has_role(owner, nspowner, 'USAGE') THEN owner ELSE nspowner END AS keeper
               FROM pg_namespace WHERE oid = o.schema) n
 WHERE (c.relrowsecurity <> hides OR c.relowner <> keeper) AND pg_has_role(c.relowner, 'USAGE') AND pg_has_role(keeper, 'USAGE')
   AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND attname IN ('k1', 'keys', 'label', 'parts', 'upto'))
 
 -- name: grants_on_new_tables
--- Of those that this transaction has made.
+-- Those that the plan has made, with their partitions and sequences.
+WITH RECURSIVE made(id) AS (
+  SELECT to_regclass(identity)::oid FROM unnest(${types}, ${identities}) o(type, identity) WHERE type IN ('table', 'sequence')
+  UNION
+  SELECT objid FROM made JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, id)
+  WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i'))
 SELECT format('GRANT SELECT ON %s TO %I;', c.oid::regclass, r.rolname) FROM (${readers}) r, pg_class c
-WHERE c.relkind IN ('r', 'p', 'S') AND age(c.xmin) <= 0 AND c.relowner = quote_ident(current_user)::regrole AND NOT has_table_privilege(r.oid, c.oid, 'SELECT')
+WHERE c.relkind IN ('r', 'p', 'S') AND c.oid IN (TABLE made) AND c.relowner = quote_ident(current_user)::regrole AND NOT has_table_privilege(r.oid, c.oid, 'SELECT')
 
 -- name: trigger_rights
 -- These run as our role, so a reader must not put them on a table of its own. A table's owner needs them to add a partition.
+-- An old function can look new, and is then given the rights that it has.
 SELECT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE;', p.oid::regprocedure,
               concat_ws(', ', 'PUBLIC', (SELECT string_agg(${grantee}, ', ') FROM aclexplode(p.proacl) x WHERE x.grantee <> p.proowner)))
        || concat((SELECT string_agg(DISTINCT format('GRANT EXECUTE ON FUNCTION %s TO %s;', p.oid::regprocedure, relowner::regrole), '')

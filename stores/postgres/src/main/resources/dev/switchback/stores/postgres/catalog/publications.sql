@@ -4,14 +4,14 @@
 -- An UPDATE or DELETE fails on a published table that has no replica identity. Ours always get one, and so do the
 -- layouts' tables if they are published while there are two, since the mirror updates rows that the application only inserts.
 -- They fail too under a row filter on a column outside the identity. FULL mends that, unless a column list would then leave some of it out.
-SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL;', c.oid::regclass) AS statement, age(c.xmin) <= 0 AS is_new, published
+SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL;', c.oid::regclass) AS statement, c.oid IN (${lockedByUs}) AS is_new, published
 FROM (SELECT true AS ours, oid FROM (${ourRelations}) o
       UNION ALL
       SELECT false, member FROM ${state}.state s,
         LATERAL (SELECT unnest(s.tables) UNION SELECT jsonb_object_keys(s.expansion -> 'record_keys')) t(name),
         LATERAL (SELECT to_regclass(t.name) UNION ALL SELECT inhrelid FROM pg_inherits WHERE pg_partition_root(inhrelid) = to_regclass(t.name)) m(member)
       WHERE EXISTS (SELECT FROM pg_publication) AND (s.expansion IS NOT NULL OR to_regnamespace(${moveName}) IS NOT NULL)) t,
-     LATERAL (SELECT oid, xmin FROM pg_class WHERE oid = t.oid AND relkind = 'r' AND relpersistence = 'p' AND relreplident <> 'f' AND NOT EXISTS (
+     LATERAL (SELECT oid FROM pg_class WHERE oid = t.oid AND relkind = 'r' AND relpersistence = 'p' AND relreplident <> 'f' AND NOT EXISTS (
                 SELECT FROM pg_index WHERE indrelid = t.oid AND indisvalid AND indimmediate AND (indisreplident OR indisprimary AND relreplident = 'd')
                   AND CASE WHEN ours THEN true ELSE (
                     SELECT bool_or(r.prattrs IS NOT NULL) OR bool_and(a.attnum = ANY (indkey)) IS NOT FALSE

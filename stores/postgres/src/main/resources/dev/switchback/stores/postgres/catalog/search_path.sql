@@ -16,16 +16,21 @@ trusted AS (
   WHERE pg_has_role(r.oid, current_user, 'MEMBER') OR pg_has_role(r.oid, 'MEMBER') AND current_setting('is_superuser') = 'off'
      OR EXISTS (SELECT FROM (SELECT relowner FROM tables UNION SELECT nspowner FROM path UNION SELECT datdba FROM pg_database WHERE datname = current_database()) o(owner)
                 WHERE pg_has_role(r.oid, owner, 'MEMBER')))
-SELECT true AS certain, format('every role may create in the schema %I, which is on our search path, and so could have its code run as %I', nspname, current_user) AS message,
+SELECT format('every role may create in the schema %I, which is on our search path, and so could have its code run as %I', nspname, current_user) AS message,
        format('REVOKE CREATE ON SCHEMA %I FROM PUBLIC, or have its owner do so; then grant it to the roles that need it', nspname) AS next
 FROM path WHERE has_schema_privilege('public', oid, 'CREATE')
 UNION ALL
-SELECT true, format('every role may create the schema %I, which would be on our search path, and so could have its code run as that role', current_user),
-       format('REVOKE CREATE ON DATABASE %I FROM PUBLIC', current_database())
-WHERE has_database_privilege('public', current_database(), 'CREATE') AND strpos(current_setting('search_path'), '$user') > 0
-  AND to_regnamespace(quote_ident(current_user)) IS NULL
+SELECT format('%s may create the schema %I, which would be on our search path, and so could have its code run as %I',
+              CASE grantee WHEN 0 THEN 'every role' ELSE grantee::regrole::text END, name, current_user),
+       format('REVOKE CREATE ON DATABASE %I FROM %s, or run CREATE SCHEMA %I as %I', datname,
+              CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, name, current_user)
+FROM pg_database, aclexplode(datacl), regexp_matches(current_setting('search_path'), '(?:"[^"]+")+|[^,\s"]+', 'g') listed,
+     LATERAL (SELECT CASE WHEN listed[1] IN ('"$user"', '$user') THEN current_user::text
+                          WHEN listed[1] ~ '^"' THEN (parse_ident(listed[1]))[1] ELSE lower(listed[1]) END) searched(name)
+WHERE datname = current_database() AND privilege_type = 'CREATE' AND grantee NOT IN (TABLE trusted)
+  AND name !~ '^pg_' AND to_regnamespace(quote_ident(name)) IS NULL
 UNION ALL
-SELECT true, format('the %s %s of the role %s is on our search path with a built-in one''s name, and could be run as %I', lower(kind), name, owner::regrole, current_user),
+SELECT format('the %s %s of the role %s is on our search path with a built-in one''s name, and could be run as %I', lower(kind), name, owner::regrole, current_user),
        format('DROP %1$s %2$s, or read it and run ALTER %1$s %2$s OWNER TO %3$I', kind, name, current_user)
 FROM (SELECT 'ROUTINE', oid::regprocedure::text, proowner FROM pg_proc p
       WHERE pronamespace IN (SELECT oid FROM path) AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 'pg_catalog'::regnamespace)
@@ -35,7 +40,11 @@ FROM (SELECT 'ROUTINE', oid::regprocedure::text, proowner FROM pg_proc p
      namesake(kind, name, owner)
 WHERE owner NOT IN (TABLE trusted)
 UNION ALL
-SELECT false, format('%s may create in the schema %I, which is on our search path, and so could have its code run as %I', grantee::regrole, nspname, current_user),
-       format('REVOKE CREATE ON SCHEMA %I FROM %s, or trust that role as you do ours', nspname, grantee::regrole)
-FROM path, aclexplode(nspacl) WHERE privilege_type = 'CREATE' AND grantee <> 0 AND grantee NOT IN (TABLE trusted)
-ORDER BY 1 DESC, 2
+SELECT format('%s may create in the schema %I, which is on our search path, and so could have its code run as %I',
+              grantee::regrole, nspname, current_user),
+       format('REVOKE CREATE ON SCHEMA %1$I FROM %2$s, or have its owner declare that you trust '
+              'that role as you do ours: COMMENT ON SCHEMA %1$I IS %3$L;', nspname, grantee::regrole, concat(comment || ' ', words))
+FROM path, aclexplode(nspacl), obj_description(oid, 'pg_namespace') comment,
+     format('switchback: trusts %s.', grantee::regrole) words
+WHERE privilege_type = 'CREATE' AND grantee <> 0 AND grantee NOT IN (TABLE trusted) AND strpos(concat(comment), words) = 0
+ORDER BY 1

@@ -8,3 +8,14 @@ WHERE coalesce(pg_partition_root(n.oid), n.oid) = ANY (?::text[]::regclass[]) AN
   AND NOT new.tgisinternal AND new.tgparentid = 0 AND old.tgparentid = 0 AND new.tgenabled <> 'D' AND old.tgenabled <> 'D'
   AND (new.tgtype & 2 = 0 OR p.prosrc ~* '\m(insert\s+into|delete\s+from|update\s+\S+\s+set|notify|pg_notify)\M')
 ORDER BY 1
+
+-- name: tied_by_actions
+-- The tables whose triggers can fire in one statement with those of this name, through foreign keys' actions.
+WITH RECURSIVE action AS (
+  SELECT conrelid AS child, confrelid AS parent FROM pg_constraint
+  WHERE contype = 'f' AND conparentid = 0 AND NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}'),
+above(relation) AS (
+  SELECT oid FROM pg_class WHERE relname = ? AND relkind IN ('r', 'p')
+  UNION SELECT parent FROM above JOIN action ON child = relation),
+below(relation) AS (TABLE above UNION SELECT child FROM below JOIN action ON parent = relation)
+SELECT relation::regclass::text FROM (TABLE below UNION SELECT unnest(?::text[]::regclass[])::oid) tied ORDER BY 1

@@ -32,57 +32,6 @@ SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache
        pg_has_role(c.relowner, 'USAGE') AS ours
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regclass
 
--- name: draws
--- The columns that own a sequence, or that a default or a trigger fills from one. 'holds' is the most that such a column can take,
--- and null unless it takes the sequence's values as they are. One of 'fixed_width' takes them as text with room for only so many digits:
--- by a format, or by a length that a prefix and a bigint could exceed.
-SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
-       CASE WHEN uses.plain THEN ${holds} END AS holds,
-       t.typcategory = 'S' AND (greatest(a.atttypmod, t.typtypmod) - 4 BETWEEN 1 AND 32
-                                OR around.calls ~* '\m(lpad|rpad|to_char|left|right|substr|substring)"?\s*\([^;]*nextval') IS TRUE AS fixed_width
-FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
-      UNION ALL
-      SELECT d.refobjid, f.adrelid, f.adnum, expression ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$', expression
-      FROM pg_depend d JOIN pg_attrdef f ON (f.tableoid, f.oid) = (d.classid, d.objid) JOIN pg_class c ON (c.tableoid, c.oid) = (d.refclassid, d.refobjid),
-           LATERAL (SELECT CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) END) printed(expression)
-      UNION ALL
-      -- The server does not record what a body uses, so this goes by the statements that give a field of NEW a sequence's value.
-      -- A variable is replaced with what it was given, for three steps. What is then computed from the value, as a check digit is, need not hold it.
-      SELECT c.oid, g.tgrelid, field.attnum,
-             steps = 0 OR regexp_replace(statement, '(?i)nextval\s*\([^()]*\)|\mnew\s*\.\s*("[^"]+"|\w+)|::\s*\w+|[-+]\s*\d+|\m(coalesce|select|into|strict)\M|[:=(),\s]', '', 'g') = '',
-             statement
-      FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
-           -- A remainder whose left side holds what goes in the gap: directly, or within the brackets that close before the sign.
-           concat('\m%1$s(([^()]|\([^()]*\))*\))*(\s*(::|[*/])\s*\w+)*\s*%%\s*[\w(]|\mmod\s*\([^,]*\m%1$s') folding,
-           LATERAL (
-             WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
-             variable(name, source) AS (
-               SELECT coalesce(m[1], m[4]), '(' || replace(coalesce(m[2], m[3]), '\', '') || ')'
-               FROM written, regexp_match(part, '(?i)^\s*(\w+)(?:\s*=|[^.=]*(?::=|\mdefault\M))(.*)|\mselect\M(.*)\minto\s+(?:strict\s+)?(\w+)\M(?!\s*[.,])') m
-               WHERE m IS NOT NULL),
-             spelled(statement, steps) AS (
-               SELECT part, 0 FROM written WHERE part ~* '\mnew\s*\.'
-               UNION
-               SELECT regexp_replace(statement, use, source, 'gi'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
-               WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval'
-                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* use
-                                   AND regexp_replace(again.source, format(folding, variable.name || '\M'), ' ', 'gi') !~* use))
-             SELECT statement, steps FROM spelled
-             WHERE regexp_replace(statement, format(folding, 'nextval\s*\([^()]*\)'), ' ', 'gi') ~* 'nextval' OR statement ~* '\m(lpad|rpad)\s*\(') spelled,
-           regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
-           regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
-           pg_attribute field, pg_class c
-      WHERE (field.attrelid, field.attname) = (g.tgrelid, (parse_ident(coalesce(target[1], target[2])))[1]) AND c.relname = (parse_ident(drawn[2]))[1]
-        AND (drawn[1] IS NULL OR c.relnamespace = to_regnamespace(drawn[1]))
-     ) uses(sequence, relation, attnum, plain, expression)
-JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
-JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
-JOIN pg_type t ON t.oid = a.atttypid,
--- A format of something else, such as the year, cuts no digits.
-concat('\((?:(?!nextval)[^()])*\)') aside,
-LATERAL (SELECT regexp_replace(regexp_replace(regexp_replace(uses.expression, aside, ' ', 'gi'), aside, ' ', 'gi'), aside, ' ', 'gi')) around(calls)
-ORDER BY 1, 2, 3, 4
-
 -- name: holds
 CASE coalesce(nullif(t.typbasetype, 0), t.oid)
   WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 WHEN 'bigint'::regtype THEN 9223372036854775807

@@ -1,0 +1,63 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Plan;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** In a split, some writes reach the other layout only when their statement ends, and so after its triggers. */
+class StaleReadsTest {
+    private static final String SCHEMA = """
+            CREATE TABLE years (year int PRIMARY KEY);
+            CREATE TABLE terms (term text PRIMARY KEY, year int REFERENCES years ON DELETE CASCADE);
+            CREATE TABLE unrelated (n int);
+            CREATE TABLE staff (id int PRIMARY KEY, name text, terms text[] NOT NULL);
+            CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$;
+            CREATE TRIGGER look AFTER UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION look()""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            terms     | PERFORM FROM staff           | REFERENCES terms ON DELETE CASCADE | 'same' | true
+            years     | EXECUTE 'TABLE ' ++ 'x'      | REFERENCES terms ON UPDATE CASCADE | 'same' | true
+            staff     | PERFORM FROM periods         | ``                                 | r.name | true
+            terms     | PERFORM FROM periods         | REFERENCES terms ON DELETE CASCADE | 'same' | false
+            unrelated | PERFORM FROM staff           | REFERENCES terms ON DELETE CASCADE | 'same' | false
+            terms     | PERFORM FROM staff           | REFERENCES terms                   | 'same' | false
+            staff     | PERFORM FROM staff, periods  | ``                                 | 'same' | false
+            """)
+    void aTriggerThatMayReadWhatIsBehindIsRefusedUntilItIsDeclared(
+            String table, String body, String key, String label, boolean isRefused) throws SQLException {
+        try (Rig rig = new Rig(
+                        SCHEMA.formatted(body.replace("++", "||"), table),
+                        Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+                .adopt()) {
+            Plan plan = plan(key, label);
+            if (isRefused) {
+                assertThatThrownBy(() -> rig.rehearse(plan)).hasMessageContaining("trigger look on public." + table);
+                Declaring.asRefused(() -> rig.rehearse(plan), rig.database);
+            }
+            assertThatCode(() -> rig.rehearse(plan)).doesNotThrowAnyException();
+        }
+    }
+
+    private static Plan plan(String key, String label) {
+        ObjectNode plan = (ObjectNode) Json.MAPPER.readTree("""
+                {"keep": ["staff"], "drop_at_contract": ["staff.terms"], "tables": {"periods": {"record_key": ["staff_id"]}},
+                 "record": "SELECT s.id, s.name, ARRAY(SELECT term FROM periods WHERE staff_id = s.id ORDER BY 1) AS terms FROM staff s"}""");
+        plan.put(
+                        "create",
+                        "CREATE TABLE periods (staff_id int REFERENCES staff ON DELETE CASCADE, term text %s, label text, PRIMARY KEY (staff_id, term))"
+                                .formatted(key))
+                .withObject("/tables/periods")
+                .put(
+                        "rows",
+                        "SELECT r.id AS staff_id, term, %s::text AS label FROM record r, unnest(r.terms) term"
+                                .formatted(label));
+        return Fixtures.plan(plan);
+    }
+}
