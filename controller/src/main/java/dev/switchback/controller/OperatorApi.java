@@ -1,5 +1,7 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.PortGate;
+import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Details;
 import dev.switchback.core.Input;
@@ -32,8 +34,10 @@ final class OperatorApi {
     private final Progress progress;
     private final Inspector inspector;
     private final Observer observer;
+    private final Ports ports;
 
-    OperatorApi(NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer) {
+    OperatorApi(NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer, Ports ports) {
+        this.ports = ports;
         this.observer = observer;
         this.server = server;
         this.quorum = quorum;
@@ -66,13 +70,24 @@ final class OperatorApi {
     }
 
     CommandReply command(CommandRequest request) {
-        Outcome outcome = quorum.decide(new Input.Operate(request, null), gatedMigration(request.command()));
+        Outcome outcome = quorum.decide(new Input.Operate(request, null, sessionsFor(request.command())), gatedMigration(request.command()));
         // It asks again only if the store or the layout was replaced during the inspection.
         while (outcome instanceof Outcome.Question question) {
             outcome = quorum.decide(
                     new Input.Operate(request, inspector.answer(question, request)), gatedMigration(request.command()));
         }
         return ((Outcome.Accepted) outcome).reply();
+    }
+
+    private PortSessions sessionsFor(Command command) {
+        if (!(command instanceof Command.Cutover cutover)) {
+            return PortSessions.NONE;
+        }
+        State state = quorum.read(null);
+        return state.migrating(cutover.migration())
+                .filter(Dataset::moving)
+                .map(dataset -> ports.now(state, dataset.name(), true))
+                .orElse(PortSessions.NONE);
     }
 
     /** These gates must see what was done to the stores before the command came. */
@@ -126,8 +141,15 @@ final class OperatorApi {
 
     /** A busy status will be asked for again. One that ends a wait is worth a fresh look at the stores. */
     private MigrationStatus status(String migration) {
-        MigrationStatus status = statuses(null).migration(migration);
-        return status.busy() ? status : statuses(migration).migration(migration);
+        State state = quorum.read(null);
+        MigrationStatus first = new Statuses(state, progress, quorum.now()).migration(migration);
+        MigrationStatus status = first.busy() ? first : statuses(migration).migration(migration);
+        return state.migrating(migration)
+                .filter(Dataset::moving)
+                .map(dataset -> new PortGate(
+                        dataset, status.busy() ? ports.lately(state, dataset.name()) : ports.now(state, dataset.name(), false)))
+                .map(port -> status.withNotes(port.notes()))
+                .orElse(status);
     }
 
     private MigrationDetail detail(String migration) {
@@ -136,7 +158,7 @@ final class OperatorApi {
         return new Details(state, progress, now).of(new Statuses(state, progress, now).migration(migration));
     }
 
-    private Statuses statuses(@Nullable String lookAt) {
+    private Statuses statuses(String lookAt) {
         return new Statuses(quorum.read(lookAt), progress, quorum.now());
     }
 }

@@ -56,7 +56,7 @@ final class Commands {
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
-            outcome = run(draft, request.command(), operate.findings(), unseen);
+            outcome = run(draft, operate, unseen);
             if (outcome instanceof Outcome.Accepted && speaksForTheStores(request.command())) {
                 Recovery.refuseIfInDoubt(draft.state(), label.subject());
             }
@@ -113,7 +113,9 @@ final class Commands {
         return proceed.apply(findings);
     }
 
-    private static Outcome run(Draft draft, Command command, @Nullable Findings findings, List<Integer> unseen) {
+    private static Outcome run(Draft draft, Input.Operate operate, List<Integer> unseen) {
+        Command command = operate.request().command();
+        Findings findings = operate.findings();
         boolean ofSearch = Names.isOfSearch(draft.state(), label(command).subject());
         return switch (command) {
             case Command.StartIndex start -> IndexStarts.start(draft, start, findings);
@@ -140,7 +142,7 @@ final class Commands {
             case Command.Verify verify -> Migrations.verify(draft, verify.migration(), null);
             case Command.Repair repair -> Migrations.verify(draft, repair.migration(), repair.from());
             case Command.Amend amend -> Amendments.amend(draft, amend, findings);
-            case Command.Cutover cutover -> Handoffs.cutover(draft, cutover);
+            case Command.Cutover cutover -> Handoffs.cutover(draft, cutover, operate.sessions());
             case Command.Rollback rollback -> Handoffs.rollback(draft, rollback, unseen);
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
             case Command.Contract contract -> Migrations.contract(draft, contract.migration(), unseen);

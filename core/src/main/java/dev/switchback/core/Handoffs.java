@@ -1,5 +1,8 @@
 package dev.switchback.core;
 
+import java.util.Comparator;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Ending;
@@ -29,12 +32,14 @@ final class Handoffs {
 
     private Handoffs() {}
 
-    static Outcome cutover(Draft draft, Command.Cutover command) {
+    static Outcome cutover(Draft draft, Command.Cutover command, PortSessions sessions) {
         Checks.percent(command.percent());
         return Migrations.beforeContract(draft.state(), command.migration(), dataset -> {
             Migration migration = dataset.running();
-            int wanted = Math.max(1, (int) Math.ceil(dataset.slices() * command.percent() / 100));
+            PortGate port = new PortGate(dataset, sessions);
+            int asked = Math.max(1, (int) Math.ceil(dataset.slices() * command.percent() / 100));
             int done = dataset.slicesIntendedFor(migration.layoutId());
+            int wanted = done >= asked ? asked : port.inWholeLinks(asked);
             if (done >= wanted) {
                 return Commands.alreadySo(
                         done + " of " + dataset.slices() + " slices are already cut over", dataset.epoch());
@@ -43,9 +48,11 @@ final class Handoffs {
                 Gates.require(
                         Stream.ofNullable(migration.move().design().noCanary()).toList());
             }
-            Map<Integer, Set<Integer>> buckets = pick(dataset, wanted - done);
+            Map<Integer, Set<Integer>> buckets = port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
             Predicate<Shard> concerned = shard -> buckets.containsKey(shard.number());
-            Gates.require(Gates.cutover(draft.state(), dataset, concerned));
+            List<Blocker> blockers = Gates.cutover(draft.state(), dataset, concerned);
+            blockers.addAll(port.againstCutover(wanted == dataset.slices()));
+            Gates.require(blockers);
             Epoch epoch = draft.raise(
                     dataset.name(),
                     concerned,
@@ -56,7 +63,8 @@ final class Handoffs {
                                     next));
             draft.emit(new Event.MigrationSet(
                     migration.withRollbackFlags(false, false).withHandoff(intended(dataset, epoch, true, concerned))));
-            return Commands.changed("cutting over to " + wanted + " of " + dataset.slices() + " slices", epoch);
+            int total = done + buckets.values().stream().mapToInt(Set::size).sum();
+ return Commands.changed("cutting over to " + total + " of " + dataset.slices() + " slices", epoch);
         });
     }
 
@@ -175,6 +183,17 @@ final class Handoffs {
         return next.orders().cancelBlockers() == dataset.running().orders().cancelBlockers()
                 ? Commands.alreadySo(message, dataset.epoch())
                 : Commands.changed(message + CANCELLING, dataset.epoch());
+    }
+
+    /** What the old store still has of the links that are furthest along, so many of them that the new store gets these slices. */
+    private static Map<Integer, Set<Integer>> pickLinks(Dataset dataset, int slices) {
+        Map<Integer, Set<Integer>> left = pick(dataset, dataset.slices());
+        return dataset.shards().stream()
+                .map(Shard::number)
+                .sorted(Comparator.comparingInt(link -> left.getOrDefault(link, Set.of()).size()))
+                .limit(slices / dataset.slicing().bucketsPerShard())
+                .filter(left::containsKey)
+                .collect(Collectors.toMap(link -> link, link -> left.getOrDefault(link, Set.of())));
     }
 
     /** The next slices by shard, taken bucket by bucket across the shards so that a canary is spread over them. */

@@ -1,5 +1,7 @@
 package dev.switchback.core;
 
+import java.util.Objects;
+import dev.switchback.protocol.routing.PortSessions;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.core.state.Announced;
 import dev.switchback.protocol.Epoch;
@@ -21,8 +23,16 @@ import org.jspecify.annotations.Nullable;
 /** Something for the rules to decide on. Each is safe to repeat. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "input")
 public sealed interface Input {
-    /** An operator's command, with an agent's findings if an earlier outcome asked for them. */
-    record Operate(CommandRequest request, @Nullable Findings findings) implements Input {}
+    /** An operator's command, with an agent's findings if an earlier outcome asked for them, and for a move's cutover the port's sessions. */
+    record Operate(CommandRequest request, @Nullable Findings findings, PortSessions sessions) implements Input {
+        public Operate {
+            sessions = Objects.requireNonNullElse(sessions, PortSessions.NONE);
+        }
+
+        public Operate(CommandRequest request, @Nullable Findings findings) {
+            this(request, findings, PortSessions.NONE);
+        }
+    }
 
     /**
      * A contract since whose arrival these shards of its dataset have not been looked at, or a command that

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.operator;
 
+import java.util.stream.Stream;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.ShadowFigures;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockers what stops the next step
  * @param waiting why work under way is slow or held up, each naming its shard
  * @param next the command to run next, if any
- * @param unwrappedWriters in a move, who has just written the old store by SQL that bypasses the routers and the wrapper
+ * @param unwrappedWriters in a move, who has just written the old store by SQL that bypasses the port
  * @param notes which writes are, for now, acknowledged before both stores have them
  * @param index present for an index, and for a migration of one. Searches switch as a whole, so there is one slice.
  * @param shadowReads absent until one has been made since the last verification
@@ -48,6 +49,10 @@ public record MigrationStatus(
         @Nullable IndexSummary index,
         @Nullable ShadowFigures shadowReads,
         @Nullable WhenDown whenDown) {
+
+    public MigrationStatus withNotes(List<String> more) {
+        return new MigrationStatus(name, dataset, phase, epoch, busy, paused, totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, etaSeconds, slices, slicesCutOver, routers, routersConfirmed, throttle, windowEndsAt, blockers, waiting, next, unwrappedWriters, Stream.concat(notes.stream(), more.stream()).toList(), index, shadowReads, whenDown);
+    }
 
     /**
      * An index as it is now.

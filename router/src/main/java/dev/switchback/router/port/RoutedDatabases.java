@@ -1,5 +1,10 @@
 package dev.switchback.router.port;
 
+import java.util.Optional;
+import dev.switchback.router.sql.Destination;
+import dev.switchback.router.sql.SqlRefusal;
+import dev.switchback.protocol.routing.DatabaseName;
+import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.router.sql.Database;
 import dev.switchback.router.sql.Databases;
 import java.util.Map;
@@ -22,6 +27,18 @@ public final class RoutedDatabases implements Databases {
         Database database = RoutedDatabase.named(name, shared);
         var _ = database.destination();
         return database;
+    }
+
+    /** Where a cutover would take the sessions of this name. Empty outside a move, or if that is not one server. */
+    Optional<Destination> inNewStore(String name) {
+        DatasetRoutes routes = shared.cluster().routes().datasets().get(DatabaseName.parse(name).dataset());
+        try {
+            return Optional.ofNullable(routes)
+                    .filter(known -> known.slicing().target() != null)
+                    .map(moving -> named(name + "." + moving.layouts().getLast().store()).destination());
+        } catch (SqlRefusal _) {
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -1,5 +1,12 @@
 package dev.switchback.stores.postgres;
 
+import java.util.Collections;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Standing;
 import static dev.switchback.stores.postgres.GateTest.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +44,31 @@ class DirectSqlTest {
 
             move.old.write("UPDATE people SET n = 1 WHERE id = 1");
             assertThat(move.old.texts("SELECT n FROM people ORDER BY id")).containsExactly("1", "2");
+        }
+    }
+
+    @Test
+    void whereItIsAllowedItWaitsOutTheReadmitOfTheNewStore() throws Exception {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                Connection repeatable = move.old.connectApplication();
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            move.stopAgent();
+            Fences old = move.side(true).fences();
+            Epoch epoch = new Epoch(1000);
+            Standing closed = old.beginReadmit(epoch, move.old.texts("SELECT token FROM switchback_" + Fixtures.DATASET + ".boot").getFirst(), Rig.PATIENT);
+
+            assertFails(() -> Database.execute(repeatable, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM people WHERE id = 2"), "40001");
+            Future<?> write = threads.submit(() -> {
+                move.old.write("UPDATE people SET n = 1 WHERE id = 1");
+                return null;
+            });
+            while (!write.isDone() && move.old.texts("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())").isEmpty()) {
+                Thread.sleep(5);
+            }
+            old.endReadmit(epoch, closed);
+            old.open(Collections.nCopies(16, epoch), Fences.Occasion.READMIT, Rig.PATIENT);
+
+            write.get();
         }
     }
 

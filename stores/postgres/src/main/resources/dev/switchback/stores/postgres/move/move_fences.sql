@@ -80,9 +80,33 @@ BEGIN
   RETURN true;
 END $switchback$;
 
+-- Until when SQL waits for a readmit that has closed this store while it served, in seconds since 1970.
+CREATE SEQUENCE ${code}.reopens_by;
+
+-- The other store's return must not fail this one's writers. Says whether it has waited.
+CREATE FUNCTION ${code}.outwait_readmit(_slices integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _waited boolean := false;
+BEGIN
+  WHILE extract(epoch FROM clock_timestamp()) < (SELECT last_value FROM ${code}.reopens_by) AND EXISTS (
+    SELECT FROM ${code}.valid_fences f JOIN ${move}.links l USING (link) WHERE slice = ANY (_slices) AND NOT authority AND epoch = readmit)
+  LOOP
+    -- Its snapshot would never show the store open.
+    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: a readmit is under way', HINT = 'Retry the transaction.';
+    END IF;
+    PERFORM pg_sleep(0.01);
+    _waited := true;
+  END LOOP;
+  RETURN _waited;
+END $switchback$;
+
 CREATE FUNCTION ${code}.begin_readmit(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.lock_every_slice(_wait_ms, _link, _epoch);
+  IF ${isOld} AND EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND authority AND epoch < _epoch) THEN
+    PERFORM setval(${codeName} || '.reopens_by', extract(epoch FROM clock_timestamp() + interval '1 minute')::bigint);
+  END IF;
   -- This waits for a clear that has passed its check.
   PERFORM FROM ${move}.links WHERE link = _link FOR UPDATE;
   IF ${code}.record_run(_link, _epoch, _boot) THEN
@@ -215,6 +239,10 @@ BEGIN
   IF cardinality(_open) < cardinality(_slices) OR _open = '{}' THEN
     IF NOT EXISTS (SELECT FROM ${move}.fences) THEN
       RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the move did', HINT = 'Retry it.';
+    END IF;
+    -- An agent's write goes by the routes, and is sent again.
+    IF _writing AND NOT ${code}.is_agent() AND ${code}.outwait_readmit(_slices) THEN
+      RETURN ${code}.enter_slices(_writing, _slices);
     END IF;
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
       HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';

@@ -1,0 +1,78 @@
+package dev.switchback.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Shard;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.routing.PortSessions;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A cutover from three shards to two, and so of six links, while the routers' SQL port has sessions. */
+class PortGateTest {
+    private static final String ONE_LINK = Scenario.DATASET + ".1of6";
+
+    private final MoveScenario move = MoveScenario.verified();
+
+    @Test
+    void aCanaryIsRoundedDownToWholeLinks() {
+        assertThat(cutOver(10, session(ONE_LINK))).singleElement().asString().contains("--percent 17");
+        assertThat(slicesCutOver()).containsOnly(0);
+
+        assertThat(cutOver(45, session(ONE_LINK))).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+    }
+
+    @Test
+    void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
+        cutOver(1);
+        move.settle();
+
+        cutOver(17, session(ONE_LINK));
+
+        assertThat(slicesCutOver()).containsExactly(16, 0, 0, 0, 0, 0);
+    }
+
+    @Test
+    void itWaitsForSessionsThatCouldNotFollow() {
+        PortSessions.Group lockedOut = new PortSessions.Group(ONE_LINK, "payroll", "", null, "password authentication failed", 1);
+
+        assertThat(cutOver(100, session(Scenario.DATASET + ".1of3"), lockedOut, session(ONE_LINK)))
+                .allMatch(blocker -> blocker.code().equals("port_not_ready"))
+                .satisfiesExactly(
+                        blocker -> assertThat(blocker.message()).contains(".1of3 would be on several servers"),
+                        blocker -> assertThat(blocker.message()).contains("payroll", "password authentication failed"));
+        assertThat(cutOver(100, session(Scenario.DATASET + ".1of3.main"))).isEmpty();
+    }
+
+    @Test
+    void statusNamesTheSessionsThatAHandoffEnds() {
+        PortSessions.Group listening = new PortSessions.Group(ONE_LINK, "app", "jobs", "a LISTEN", null, 2);
+
+        assertThat(new PortGate(dataset(), new PortSessions(List.of(listening, session(ONE_LINK), listening))).notes())
+                .containsExactly("a handoff ends 4 sessions of the SQL port: app (jobs) on " + ONE_LINK + ", with a LISTEN");
+    }
+
+    private List<Blocker> cutOver(double percent, PortSessions.Group... sessions) {
+        CommandRequest request = new CommandRequest(UUID.randomUUID().toString(), "ann", false, new Command.Cutover(MoveScenario.MOVE, percent));
+        return move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(sessions)))) instanceof Outcome.Refused refused
+                ? refused.problem().blockers()
+                : List.of();
+    }
+
+    private List<Integer> slicesCutOver() {
+        return dataset().shards().stream().map(link -> Shard.count(link.intent().routes(), dataset().running().layoutId())).toList();
+    }
+
+    private Dataset dataset() {
+        return move.rules.state.dataset(Scenario.DATASET);
+    }
+
+    private static PortSessions.Group session(String database) {
+        return new PortSessions.Group(database, "app", "", null, null, 1);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.switchback.protocol.routing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions that a router's SQL port has open for one dataset. A controller gets them from {@link #path}, with the cluster's token.
+ */
+public record PortSessions(List<Group> groups) {
+    public static final String PATH = "/v1/port/sessions";
+    public static final PortSessions NONE = new PortSessions(List.of());
+
+    /** @param withLogins has the router try each role's password on the move's new store, which may take seconds */
+    public static String path(String dataset, boolean withLogins) {
+        return PATH + "?dataset=" + dataset + "&logins=" + withLogins;
+    }
+
+    /**
+     * Sessions that are alike.
+     *
+     * @param database the {@link DatabaseName} that they asked for
+     * @param anchor what they hold that cannot follow a handoff, such as "a LISTEN"
+     * @param loginFailure why the new store does not let them in, if that was tried
+     */
+    public record Group(
+            String database, String role, String application, @Nullable String anchor, @Nullable String loginFailure, int count) {
+        public String who() {
+            return role + (application.isEmpty() ? "" : " (" + application + ")") + " on " + database;
+        }
+
+        /** A session that names a store stays there. */
+        public boolean follows() {
+            return DatabaseName.parse(database).store() == null;
+        }
+    }
+}
