@@ -1,11 +1,10 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.PortGate;
-import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Details;
 import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
+import dev.switchback.core.PortGate;
 import dev.switchback.core.Progress;
 import dev.switchback.core.Statuses;
 import dev.switchback.core.state.Dataset;
@@ -22,6 +21,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.protocol.spec.WhenDown;
 import io.vertx.ext.web.Router;
 import java.time.Instant;
@@ -36,7 +36,8 @@ final class OperatorApi {
     private final Observer observer;
     private final Ports ports;
 
-    OperatorApi(NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer, Ports ports) {
+    OperatorApi(
+            NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer, Ports ports) {
         this.ports = ports;
         this.observer = observer;
         this.server = server;
@@ -70,7 +71,8 @@ final class OperatorApi {
     }
 
     CommandReply command(CommandRequest request) {
-        Outcome outcome = quorum.decide(new Input.Operate(request, null, sessionsFor(request.command())), gatedMigration(request.command()));
+        Outcome outcome = quorum.decide(
+                new Input.Operate(request, null, sessionsFor(request.command())), gatedMigration(request.command()));
         // It asks again only if the store or the layout was replaced during the inspection.
         while (outcome instanceof Outcome.Question question) {
             outcome = quorum.decide(
@@ -147,7 +149,8 @@ final class OperatorApi {
         return state.migrating(migration)
                 .filter(Dataset::moving)
                 .map(dataset -> new PortGate(
-                        dataset, status.busy() ? ports.lately(state, dataset.name()) : ports.now(state, dataset.name(), false)))
+                        dataset,
+                        status.busy() ? ports.lately(state, dataset.name()) : ports.now(state, dataset.name(), false)))
                 .map(port -> status.withNotes(port.notes()))
                 .orElse(status);
     }

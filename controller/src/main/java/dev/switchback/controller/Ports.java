@@ -30,14 +30,17 @@ final class Ports {
     }
 
     PortSessions now(State state, String dataset, boolean withLogins) {
-        List<String> urls = state.routers().values().stream().map(RollEntry::url).toList();
+        List<String> urls =
+                state.routers().values().stream().map(RollEntry::url).toList();
         clients.keySet().retainAll(urls);
         latest.keySet().retainAll(state.datasets().keySet());
         List<CompletableFuture<PortSessions>> answers = urls.stream()
-                .map(url -> CompletableFuture.supplyAsync(() -> ask(url, dataset, withLogins), Thread::startVirtualThread))
+                .map(url ->
+                        CompletableFuture.supplyAsync(() -> ask(url, dataset, withLogins), Thread::startVirtualThread))
                 .toList();
-        PortSessions all = new PortSessions(
-                answers.stream().flatMap(answer -> answer.join().groups().stream()).toList());
+        PortSessions all = new PortSessions(answers.stream()
+                .flatMap(answer -> answer.join().groups().stream())
+                .toList());
         latest.put(dataset, new Asked(System.nanoTime(), all));
         return all;
     }
@@ -45,7 +48,9 @@ final class Ports {
     /** For a status that is being polled, which must not have every router asked each time. */
     PortSessions lately(State state, String dataset) {
         Asked last = latest.get(dataset);
-        return last != null && System.nanoTime() - last.nanos() < KEPT_FOR.toNanos() ? last.sessions() : now(state, dataset, false);
+        return last != null && System.nanoTime() - last.nanos() < KEPT_FOR.toNanos()
+                ? last.sessions()
+                : now(state, dataset, false);
     }
 
     /** Logins are a second question, so that a router which hangs costs only the first one's wait. */

@@ -1,8 +1,5 @@
 package dev.switchback.core;
 
-import java.util.Comparator;
-import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Ending;
@@ -10,6 +7,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
@@ -17,6 +15,8 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.routing.PortSessions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +48,8 @@ final class Handoffs {
                 Gates.require(
                         Stream.ofNullable(migration.move().design().noCanary()).toList());
             }
-            Map<Integer, Set<Integer>> buckets = port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
+            Map<Integer, Set<Integer>> buckets =
+                    port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
             Predicate<Shard> concerned = shard -> buckets.containsKey(shard.number());
             List<Blocker> blockers = Gates.cutover(draft.state(), dataset, concerned);
             blockers.addAll(port.againstCutover(wanted == dataset.slices()));
@@ -64,7 +65,7 @@ final class Handoffs {
             draft.emit(new Event.MigrationSet(
                     migration.withRollbackFlags(false, false).withHandoff(intended(dataset, epoch, true, concerned))));
             int total = done + buckets.values().stream().mapToInt(Set::size).sum();
- return Commands.changed("cutting over to " + total + " of " + dataset.slices() + " slices", epoch);
+            return Commands.changed("cutting over to " + total + " of " + dataset.slices() + " slices", epoch);
         });
     }
 
@@ -190,7 +191,8 @@ final class Handoffs {
         Map<Integer, Set<Integer>> left = pick(dataset, dataset.slices());
         return dataset.shards().stream()
                 .map(Shard::number)
-                .sorted(Comparator.comparingInt(link -> left.getOrDefault(link, Set.of()).size()))
+                .sorted(Comparator.comparingInt(
+                        link -> left.getOrDefault(link, Set.of()).size()))
                 .limit(slices / dataset.slicing().bucketsPerShard())
                 .filter(left::containsKey)
                 .collect(Collectors.toMap(link -> link, link -> left.getOrDefault(link, Set.of())));

@@ -1,7 +1,5 @@
 package dev.switchback.core;
 
-import java.util.Objects;
-import dev.switchback.protocol.routing.PortSessions;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.core.state.Announced;
 import dev.switchback.protocol.Epoch;
@@ -11,6 +9,7 @@ import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.SearchStoreSpec;
@@ -18,6 +17,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Something for the rules to decide on. Each is safe to repeat. */

@@ -60,13 +60,20 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
         Map<String, Integer> anchored = sessions.groups().stream()
                 .filter(group -> group.follows() && group.anchor() != null)
                 .collect(Collectors.toMap(
-                        group -> group.who() + ", with " + group.anchor(), PortSessions.Group::count, Integer::sum, TreeMap::new));
+                        group -> group.who() + ", with " + group.anchor(),
+                        PortSessions.Group::count,
+                        Integer::sum,
+                        TreeMap::new));
         Stream<String> ending = anchored.entrySet().stream()
                 .limit(MOST_NAMED)
-                .map(held -> "a handoff ends " + held.getValue() + (held.getValue() == 1 ? " session" : " sessions") + " of the SQL port: "
-                        + held.getKey());
+                .map(held -> "a handoff ends " + held.getValue() + (held.getValue() == 1 ? " session" : " sessions")
+                        + " of the SQL port: " + held.getKey());
         boolean cutOver = dataset.slicesIntendedFor(dataset.running().layoutId()) == dataset.slices();
-        return Stream.concat(ending, cutOver ? Stream.empty() : againstCutover(true).stream().map(blocker -> "cutover will be refused: " + blocker))
+        return Stream.concat(
+                        ending,
+                        cutOver
+                                ? Stream.empty()
+                                : againstCutover(true).stream().map(blocker -> "cutover will be refused: " + blocker))
                 .toList();
     }
 
@@ -80,11 +87,17 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
                     "give the role the same password there, and let the routers in"));
         }
         List<Integer> links = DatabaseName.parse(group.database()).links(dataset.slicing());
-        if (links.stream().map(link -> dataset.slicing().link(link).to()).distinct().count() > 1 || (links.size() > 1 && !whole)) {
+        if (links.stream()
+                                .map(link -> dataset.slicing().link(link).to())
+                                .distinct()
+                                .count()
+                        > 1
+                || (links.size() > 1 && !whole)) {
             found.add(Blocker.of(
                     NOT_READY,
                     "the records of " + group.who() + " would be on several servers",
-                    "connect it once for each link, as to " + dataset.name() + ".0of" + dataset.shards().size()));
+                    "connect it once for each link, as to " + dataset.name() + ".0of"
+                            + dataset.shards().size()));
         }
         List<String> gone = tablesLeftBehind();
         if (!gone.isEmpty()) {

@@ -39,7 +39,8 @@ class PortGateTest {
 
     @Test
     void itWaitsForSessionsThatCouldNotFollow() {
-        PortSessions.Group lockedOut = new PortSessions.Group(ONE_LINK, "payroll", "", null, "password authentication failed", 1);
+        PortSessions.Group lockedOut =
+                new PortSessions.Group(ONE_LINK, "payroll", "", null, "password authentication failed", 1);
 
         assertThat(cutOver(100, session(Scenario.DATASET + ".1of3"), lockedOut, session(ONE_LINK)))
                 .allMatch(blocker -> blocker.code().equals("port_not_ready"))
@@ -54,18 +55,24 @@ class PortGateTest {
         PortSessions.Group listening = new PortSessions.Group(ONE_LINK, "app", "jobs", "a LISTEN", null, 2);
 
         assertThat(new PortGate(dataset(), new PortSessions(List.of(listening, session(ONE_LINK), listening))).notes())
-                .containsExactly("a handoff ends 4 sessions of the SQL port: app (jobs) on " + ONE_LINK + ", with a LISTEN");
+                .containsExactly(
+                        "a handoff ends 4 sessions of the SQL port: app (jobs) on " + ONE_LINK + ", with a LISTEN");
     }
 
     private List<Blocker> cutOver(double percent, PortSessions.Group... sessions) {
-        CommandRequest request = new CommandRequest(UUID.randomUUID().toString(), "ann", false, new Command.Cutover(MoveScenario.MOVE, percent));
-        return move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(sessions)))) instanceof Outcome.Refused refused
+        CommandRequest request = new CommandRequest(
+                UUID.randomUUID().toString(), "ann", false, new Command.Cutover(MoveScenario.MOVE, percent));
+        return move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(sessions))))
+                        instanceof Outcome.Refused refused
                 ? refused.problem().blockers()
                 : List.of();
     }
 
     private List<Integer> slicesCutOver() {
-        return dataset().shards().stream().map(link -> Shard.count(link.intent().routes(), dataset().running().layoutId())).toList();
+        return dataset().shards().stream()
+                .map(link ->
+                        Shard.count(link.intent().routes(), dataset().running().layoutId()))
+                .toList();
     }
 
     private Dataset dataset() {

@@ -1,6 +1,5 @@
 package dev.switchback.protocol.operator;
 
-import java.util.stream.Stream;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.ShadowFigures;
@@ -8,6 +7,7 @@ import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,32 @@ public record MigrationStatus(
         @Nullable WhenDown whenDown) {
 
     public MigrationStatus withNotes(List<String> more) {
-        return new MigrationStatus(name, dataset, phase, epoch, busy, paused, totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, etaSeconds, slices, slicesCutOver, routers, routersConfirmed, throttle, windowEndsAt, blockers, waiting, next, unwrappedWriters, Stream.concat(notes.stream(), more.stream()).toList(), index, shadowReads, whenDown);
+        return new MigrationStatus(
+                name,
+                dataset,
+                phase,
+                epoch,
+                busy,
+                paused,
+                totalRecords,
+                copiedRecords,
+                verifiedRecords,
+                recordsPerSecond,
+                etaSeconds,
+                slices,
+                slicesCutOver,
+                routers,
+                routersConfirmed,
+                throttle,
+                windowEndsAt,
+                blockers,
+                waiting,
+                next,
+                unwrappedWriters,
+                Stream.concat(notes.stream(), more.stream()).toList(),
+                index,
+                shadowReads,
+                whenDown);
     }
 
     /**

@@ -23,7 +23,12 @@ public record PortSessions(List<Group> groups) {
      * @param loginFailure why the new store does not let them in, if that was tried
      */
     public record Group(
-            String database, String role, String application, @Nullable String anchor, @Nullable String loginFailure, int count) {
+            String database,
+            String role,
+            String application,
+            @Nullable String anchor,
+            @Nullable String loginFailure,
+            int count) {
         public String who() {
             return role + (application.isEmpty() ? "" : " (" + application + ")") + " on " + database;
         }

@@ -1,13 +1,13 @@
 package dev.switchback.router.port;
 
-import java.util.Optional;
-import dev.switchback.router.sql.Destination;
-import dev.switchback.router.sql.SqlRefusal;
 import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.router.sql.Database;
 import dev.switchback.router.sql.Databases;
+import dev.switchback.router.sql.Destination;
+import dev.switchback.router.sql.SqlRefusal;
 import java.util.Map;
+import java.util.Optional;
 
 /** Finds each database name in the routes. */
 public final class RoutedDatabases implements Databases {
@@ -31,11 +31,15 @@ public final class RoutedDatabases implements Databases {
 
     /** Where a cutover would take the sessions of this name. Empty outside a move, or if that is not one server. */
     Optional<Destination> inNewStore(String name) {
-        DatasetRoutes routes = shared.cluster().routes().datasets().get(DatabaseName.parse(name).dataset());
+        DatasetRoutes routes = shared.cluster()
+                .routes()
+                .datasets()
+                .get(DatabaseName.parse(name).dataset());
         try {
             return Optional.ofNullable(routes)
                     .filter(known -> known.slicing().target() != null)
-                    .map(moving -> named(name + "." + moving.layouts().getLast().store()).destination());
+                    .map(moving -> named(name + "." + moving.layouts().getLast().store())
+                            .destination());
         } catch (SqlRefusal _) {
             return Optional.empty();
         }

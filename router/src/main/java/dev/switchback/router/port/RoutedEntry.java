@@ -1,5 +1,7 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.router.sql.Entry;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +48,7 @@ final class RoutedEntry implements Entry {
 
     @Override
     public CompletableFuture<?> settle(List<String> notes) {
-        return shared.settlements().ofWrites(notes);
+        return shared.settlements().ofWrites(notes, reads());
     }
 
     @Override
@@ -66,7 +68,21 @@ final class RoutedEntry implements Entry {
 
     @Override
     public CompletableFuture<?> settleReads() {
-        return shared.settlements().ofReads(dataset, Objects.requireNonNull(admission.layout()), mirrored);
+        return shared.settlements().ofReads(reads());
+    }
+
+    /** The new store shows nothing that the old one lacks. */
+    private List<SettleRequest> reads() {
+        return mirrored.stream()
+                .filter(_ -> admission.old())
+                .map(link -> new SettleRequest(
+                        dataset,
+                        Objects.requireNonNull(admission.layout()),
+                        0,
+                        new SqlTicket.Part(link.link(), link.epochs()),
+                        0,
+                        false))
+                .toList();
     }
 
     @Override

@@ -27,7 +27,8 @@ public record SessionCensus(RoutedDatabases databases, Supplier<List<SessionFact
         Map<PortSessions.Group, Long> counts = sessions.get().stream()
                 .filter(session -> session.dataset().equals(dataset))
                 .collect(Collectors.groupingBy(
-                        session -> new PortSessions.Group(session.database(), session.role(), session.application(), session.anchor(), null, 1),
+                        session -> new PortSessions.Group(
+                                session.database(), session.role(), session.application(), session.anchor(), null, 1),
                         Collectors.counting()));
         Map<Login, CompletableFuture<Optional<String>>> tried = new HashMap<>();
         List<CompletableFuture<PortSessions.Group>> groups = counts.entrySet().stream()
@@ -37,18 +38,25 @@ public record SessionCensus(RoutedDatabases databases, Supplier<List<SessionFact
                             ? tried.computeIfAbsent(new Login(group.role(), group.database()), this::attempt)
                             : CompletableFuture.completedFuture(Optional.empty());
                     return failure.thenApply(why -> new PortSessions.Group(
-                            group.database(), group.role(), group.application(), group.anchor(), why.orElse(null), counted.getValue().intValue()));
+                            group.database(),
+                            group.role(),
+                            group.application(),
+                            group.anchor(),
+                            why.orElse(null),
+                            counted.getValue().intValue()));
                 })
                 .toList();
         return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new PortSessions(groups.stream().map(CompletableFuture::join).toList()));
+                .thenApply(_ -> new PortSessions(
+                        groups.stream().map(CompletableFuture::join).toList()));
     }
 
     private CompletableFuture<Optional<String>> attempt(Login login) {
         return databases
                 .inNewStore(login.database())
                 .map(other -> logins.attempt(login.role(), login.database(), other)
-                        .completeOnTimeout(Optional.of(other.name() + " did not answer"), LOGIN_WAIT_SECONDS, TimeUnit.SECONDS))
+                        .completeOnTimeout(
+                                Optional.of(other.name() + " did not answer"), LOGIN_WAIT_SECONDS, TimeUnit.SECONDS))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     }
 }

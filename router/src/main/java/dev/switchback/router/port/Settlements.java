@@ -38,11 +38,20 @@ final class Settlements {
         this.cluster = cluster;
     }
 
-    CompletableFuture<?> ofWrites(List<String> notes) {
+    /** @param reads those of the session's own links. One that a note names needs no second round. */
+    CompletableFuture<?> ofWrites(List<String> notes, List<SettleRequest> reads) {
         return refusing(
                 "08007",
                 "the transaction has committed in one store, but may yet be lost: ",
-                CompletableFuture.completedFuture(notes).thenCompose(_ -> allOf(requests(notes, false), this::settle)));
+                CompletableFuture.completedFuture(notes).thenCompose(_ -> {
+                    List<SettleRequest> writes = requests(notes, false).toList();
+                    List<LinkOf> written = writes.stream().map(LinkOf::new).toList();
+                    return allOf(
+                            Stream.concat(
+                                    writes.stream(),
+                                    reads.stream().filter(read -> !written.contains(new LinkOf(read)))),
+                            this::settle);
+                }));
     }
 
     CompletableFuture<?> probe(List<String> notes) {
@@ -59,11 +68,8 @@ final class Settlements {
                         .orTimeout(PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS));
     }
 
-    CompletableFuture<?> ofReads(String dataset, LayoutId layout, List<Admission.LinkState> links) {
-        Stream<SettleRequest> requests = links.stream()
-                .map(link -> new SettleRequest(
-                        dataset, layout, 0, new SqlTicket.Part(link.link(), link.epochs()), 0, false));
-        return refusing("40001", "what was read may not be in both stores: ", allOf(requests, this::settle));
+    CompletableFuture<?> ofReads(List<SettleRequest> reads) {
+        return refusing("40001", "what was read may not be in both stores: ", allOf(reads.stream(), this::settle));
     }
 
     private static Stream<SettleRequest> requests(List<String> notes, boolean probe) {

@@ -1,22 +1,22 @@
 package dev.switchback.stores.postgres;
 
-import java.util.Collections;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import dev.switchback.protocol.Epoch;
-import dev.switchback.stores.api.Fences;
-import dev.switchback.stores.api.Standing;
 import static dev.switchback.stores.postgres.GateTest.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.DirectSql;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Standing;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -55,14 +55,26 @@ class DirectSqlTest {
             move.stopAgent();
             Fences old = move.side(true).fences();
             Epoch epoch = new Epoch(1000);
-            Standing closed = old.beginReadmit(epoch, move.old.texts("SELECT token FROM switchback_" + Fixtures.DATASET + ".boot").getFirst(), Rig.PATIENT);
+            Standing closed = old.beginReadmit(
+                    epoch,
+                    move.old
+                            .texts("SELECT token FROM switchback_" + Fixtures.DATASET + ".boot")
+                            .getFirst(),
+                    Rig.PATIENT);
 
-            assertFails(() -> Database.execute(repeatable, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM people WHERE id = 2"), "40001");
+            assertFails(
+                    () -> Database.execute(
+                            repeatable, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM people WHERE id = 2"),
+                    "40001");
             Future<?> write = threads.submit(() -> {
                 move.old.write("UPDATE people SET n = 1 WHERE id = 1");
                 return null;
             });
-            while (!write.isDone() && move.old.texts("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())").isEmpty()) {
+            while (!write.isDone()
+                    && move.old
+                            .texts(
+                                    "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())")
+                            .isEmpty()) {
                 Thread.sleep(5);
             }
             old.endReadmit(epoch, closed);

@@ -1,0 +1,163 @@
+package dev.switchback.router.port;
+
+import static dev.switchback.router.port.FakeCluster.NEW;
+import static dev.switchback.router.port.FakeCluster.OLD;
+import static dev.switchback.router.port.FakeCluster.servedBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.Verdict;
+import dev.switchback.router.sql.Database;
+import dev.switchback.router.sql.Destination;
+import dev.switchback.router.sql.Entry;
+import dev.switchback.router.sql.SqlRefusal;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Where each database name leads, and what its sessions ask of the agents. */
+class RoutedDatabasesTest {
+    private static final List<Epoch> EPOCHS = Collections.nCopies(16, new Epoch(5));
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final RoutedDatabases databases = new RoutedDatabases(cluster, Map.of());
+
+    @Test
+    void aNameFollowsItsLinksForAsLongAsOneServerHasThem() {
+        assertThat(databases.named("orders").destination().server())
+                .isEqualTo(new Destination.Server(
+                        List.of(new Destination.Host("one", 5432), new Destination.Host("::1", 6432)),
+                        "my shop",
+                        "verify-ca",
+                        "/ca.pem"));
+
+        cluster.links = List.of(servedBy(OLD), servedBy(NEW));
+
+        assertThat(Stream.of(
+                        "orders.0of2", "orders.1of2", "orders.3of4", "orders.-7", "orders.1of2.main", "orders.0.wide"))
+                .map(name -> databases.named(name).destination().name())
+                .containsExactly("main-0", "wide-1", "wide-1", "wide-1", "main-0", "wide-0");
+        assertThat(Stream.of("orders", "orders.1of3", "orders.2of2", "payroll"))
+                .map(name -> refusalOf(CompletableFuture.completedFuture(name)
+                        .thenApply(each -> databases.named(each).destination())))
+                .containsExactly("SB421", "SB421", "3D000", "3D000");
+    }
+
+    @Test
+    void aClosedStoreIsWaitedForUnlessTheNamePinsItOrACanarySplitsTheLink() {
+        assertThat(enter("orders.0of2", true, false)).isNull();
+        assertThat(enter("orders.0of2.main", true, false).mode()).isEqualTo(Entry.Mode.OLD);
+        assertThatThrownBy(() -> enter("orders.0of2.wide", false, false)).hasMessageContaining("not the authority");
+
+        cluster.links = List.of(
+                Stream.concat(
+                                servedBy(NEW).stream().limit(1),
+                                servedBy(OLD).stream().skip(1))
+                        .toList(),
+                servedBy(OLD));
+
+        assertThatThrownBy(() -> enter("orders.0of2", true, false)).hasMessageContaining("canary");
+    }
+
+    @Test
+    void onlyADetachAbandonsAStore() {
+        Database pinned = databases.named("orders.0.wide");
+        assertThat(pinned.hasAbandoned(pinned.destination())).isFalse();
+
+        cluster.abandoned = true;
+
+        assertThat(pinned.hasAbandoned(pinned.destination())).isTrue();
+        assertThat(pinned.hasAbandoned(databases.named("orders").destination())).isFalse();
+    }
+
+    @Test
+    void readersShareOnlyCallsThatBeginAfterTheyAsk() {
+        Entry entry = enter("orders.0of2", true, true);
+        List<CompletableFuture<?>> waits = IntStream.range(0, 10)
+                .<CompletableFuture<?>>mapToObj(_ -> entry.settleReads())
+                .toList();
+
+        IntStream.range(0, 3).forEach(_ -> cluster.serve());
+        assertThat(waits).filteredOn(CompletableFuture::isDone).hasSize(3);
+
+        cluster.serve();
+        assertThat(waits).allMatch(CompletableFuture::isDone);
+        assertThat(cluster.calls).isEmpty();
+    }
+
+    @Test
+    void aWriteWaitsOutABacklogAndAlsoForWhatItRead() {
+        CompletableFuture<?> settled = enter("orders.0of2", true, true).settle(List.of(note("payroll")));
+
+        cluster.fail(503, SettleRequest.BACKLOG);
+
+        assertThat(List.of(cluster.serve(), cluster.serve()))
+                .map(request -> ((SettleRequest) request).dataset())
+                .containsExactly("orders", "payroll");
+        assertThat(settled).isCompleted();
+    }
+
+    @Test
+    void afterOneUnknownOutcomeTheNextWriteIsRefusedBeforeItCommits() {
+        Entry entry = enter("orders.0of2", true, true);
+        List<String> notes = List.of(note("orders"));
+        assertThat(entry.mayCommit(notes)).isCompleted();
+
+        CompletableFuture<?> first = entry.settle(notes);
+        cluster.fail(503, "mirror_unavailable");
+        CompletableFuture<?> second = entry.mayCommit(notes);
+        cluster.fail(503, "mirror_unavailable");
+
+        assertThat(List.of(refusalOf(first), refusalOf(second))).containsExactly("08007", "40001");
+    }
+
+    @Test
+    void aLandingIsRefusedOnlyIfItCertainlyDidNotHappen() {
+        cluster.links = List.of(servedBy(NEW), servedBy(NEW));
+        assertThat(enter("orders.0of2", false, true)).isNull();
+        cluster.answer(new DataReply.Pass("secret"));
+        Entry.Sealed sealed = enter("orders.0of2", false, true)
+                .sealed(Stream.of("0", "3", "77", "5,0", null, "parcel")
+                        .map(text -> text == null ? null : text.getBytes(StandardCharsets.US_ASCII))
+                        .toList());
+
+        var unsent = sealed.land();
+        cluster.fail(503, "unavailable");
+        var lost = sealed.land();
+        cluster.fail(504, "outcome_unknown");
+        var silent = sealed.land();
+        cluster.answer(new DataReply.Decided(new Verdict.NotLanded()));
+        var decided = sealed.decide();
+        cluster.answer(new DataReply.Decided(new Verdict.NotLanded()));
+
+        assertThat(List.of(lost, silent)).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(List.of(unsent, decided))
+                .map(answer -> answer.join().orElseThrow().sqlState())
+                .containsOnly("40001");
+    }
+
+    private Entry enter(String name, boolean old, boolean open) {
+        Database database = databases.named(name);
+        Admission admission = new Admission(
+                "gate", false, old ? OLD : NEW, old, 0, List.of(new Admission.LinkState(0, open, false, EPOCHS)));
+        return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
+    }
+
+    private static String note(String dataset) {
+        return "{\"dataset\": \"%s\", \"transaction\": 77, \"ticket\": {\"layout\": 1, \"parts\": [{\"shard\": 0, \"epochs\": [5]}]}}"
+                .formatted(dataset);
+    }
+
+    private static String refusalOf(CompletableFuture<?> failed) {
+        return ((SqlRefusal) failed.exceptionNow()).sqlState();
+    }
+}
