@@ -11,15 +11,14 @@ import tools.jackson.databind.util.RawValue;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
 final class Stored {
-    /** Each format only adds to the one before, so earlier ones read as they are. Format 5 adds suspensions. */
-    private static final int FORMAT = 5;
+    /** Each format only adds to the one before, so earlier ones read as they are. Format 6 attaches a detached store as it is. */
+    private static final int FORMAT = 6;
 
     /**
-     * What a controller that knows only format 4 would misread. All else is stored as format 4, because that controller
+     * What a controller that knows only format 5 would misread. All else is stored as format 5, because that controller
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
-    private static final Pattern OF_FORMAT_5 =
-            Pattern.compile("\"suspension\":\"|\"suspensions\":\\[\\{|\"when_down\":\"wait\"");
+    private static final Pattern OF_FORMAT_6 = Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d");
 
     private Stored() {}
 
@@ -37,7 +36,7 @@ final class Stored {
 
     static byte[] write(Object content) {
         String json = Json.text(content);
-        return Json.bytes(new Envelope(OF_FORMAT_5.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
+        return Json.bytes(new Envelope(OF_FORMAT_6.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
     }
 
     static <T> T read(byte[] stored, Class<T> type, String what) {

@@ -9,6 +9,7 @@ import dev.switchback.core.Rules;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.Epoch;
@@ -17,6 +18,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
@@ -70,12 +72,18 @@ class StoredTest {
         SuspendedLayout suspended =
                 new SuspendedLayout(new LayoutId(2), SuspendedLayout.Stage.SUSPENDED, epoch, Instant.EPOCH, "down", 0);
 
-        assertThat(List.of(plain.admitting("run", epoch), index, indexPlan(WhenDown.SUSPEND)))
-                .map(StoredTest::formatOf)
-                .containsOnly(4);
-        assertThat(List.of(plain.suspending("run", epoch), index.with(suspended), indexPlan(WhenDown.WAIT)))
+        assertThat(List.of(
+                        plain.suspending("run", epoch),
+                        index.with(suspended),
+                        indexPlan(WhenDown.WAIT),
+                        new MoveOrders(null, null, false)))
                 .map(StoredTest::formatOf)
                 .containsOnly(5);
+        assertThat(List.of(
+                        new Migration(null, null, null, null, new Migration.Reattach(epoch, null)),
+                        new MoveOrders(null, null, false, epoch)))
+                .map(StoredTest::formatOf)
+                .containsOnly(6);
     }
 
     private static IndexPlan indexPlan(WhenDown whenDown) {

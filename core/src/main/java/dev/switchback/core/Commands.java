@@ -135,7 +135,7 @@ final class Commands {
             case Command.DefineSearchStore define -> Stores.define(draft, define.store());
             case Command.Adopt adopt -> Datasets.adopt(draft, adopt, findings);
             case Command.Release release -> Datasets.release(draft, release.dataset());
-            case Command.Start start -> Migrations.start(draft, start, findings, unseen);
+            case Command.Start start -> Migrations.start(draft, start, findings);
             case Command.Pause pause -> Migrations.pause(draft, pause.migration(), true);
             case Command.Resume resume -> Migrations.pause(draft, resume.migration(), false);
             case Command.SetThrottle throttle -> Migrations.throttle(draft, throttle);

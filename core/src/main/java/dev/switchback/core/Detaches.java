@@ -11,21 +11,20 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
-import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Going on without a move's new store, and attaching it again. The old store holds every acknowledged write only in a
- * run under which its link has reported an intent, so a detach names that run, and any other needs an operator's word.
+ * Going on without a move's new store. The old store holds every acknowledged write only in a
+ * run under which its link has reported an intent, so a detach names that run, and any other needs a readmit or an operator's word.
  */
 public final class Detaches {
     /** Stands for the run of an old server that holds nothing of ours, and so names none. */
@@ -75,18 +74,19 @@ public final class Detaches {
 
     /** Whether the command gives up one store's copy, and so must first know which old servers answer. */
     public static boolean needsOldServers(Dataset dataset, Command command) {
-        boolean detached = dataset.isIn(MigrationOrders.Stage.DETACHED)
-                && !dataset.running().removing();
         return switch (command) {
-            case Command.Start _ -> detached;
             case Command.LeaveOldStore _ -> dataset.moving() && dataset.isIn(MigrationOrders.Stage.CONTRACTING);
-            case Command.Rollback rollback
-            when !rollback.oldStoreLostNothing() && dataset.moving() ->
-                detached
-                        ? rollback.all() && !rollback.detach()
-                        : (rollback.all() || rollback.detach()) && dataset.isIn(MigrationOrders.Stage.MIRRORING);
+            case Command.Rollback rollback -> clearsADetachedStore(dataset, rollback);
             default -> false;
         };
+    }
+
+    private static boolean clearsADetachedStore(Dataset dataset, Command.Rollback rollback) {
+        return dataset.isIn(MigrationOrders.Stage.DETACHED)
+                && !dataset.running().removing()
+                && rollback.all()
+                && !rollback.detach()
+                && !rollback.oldStoreLostNothing();
     }
 
     /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
@@ -95,6 +95,8 @@ public final class Detaches {
         List<Blocker> doubts = gate(dataset);
         if (!command.oldStoreLostNothing()) {
             Gates.require(doubts);
+        }
+        if (clearsADetachedStore(dataset, command)) {
             Gates.require(oldServerAway(dataset, unreachable));
         }
         Migration.Detach.Then then = !command.all()
@@ -103,7 +105,11 @@ public final class Detaches {
         Migration.Detach earlier = flagged.detach();
         if (earlier == null) {
             Recovery.endForDetach(draft, dataset, command.oldStoreLostNothing());
-            begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
+            begin(
+                    draft,
+                    dataset,
+                    flagged.withDrainFirst(!command.detach()),
+                    Collections.max(List.of(then, Objects.requireNonNullElse(flagged.detachAgain(), then))));
         } else {
             Migration next = (dataset.everyShardReported() && !command.all() && !flagged.removing()
                             ? flagged.withoutCancelling()
@@ -135,7 +141,7 @@ public final class Detaches {
                 draft.state().dataset(dataset.name()).epoch());
     }
 
-    /** It would come back in another run, and no readmit follows a detach to give that what it has lost. */
+    /** It would come back in another run, and the move would have ended before that could be given what it has lost. */
     private static List<Blocker> oldServerAway(Dataset dataset, List<Integer> links) {
         return ShardBlockers.where(
                 dataset,
@@ -151,20 +157,24 @@ public final class Detaches {
      * bring it up to date. A readmit would take the disk as it is.
      */
     static boolean isUnvouched(Dataset dataset, Shard link) {
-        return hasBlankNewStore(dataset, link) || predatesEmptiedStore(dataset, link);
+        return hasBlankNewStore(dataset, link) || predatesLayout(dataset, link);
     }
 
-    /** Whether the old server is on a disk from before the last detach, and the copy that replaces the detached store's is not whole. */
-    private static boolean predatesEmptiedStore(Dataset dataset, Shard link) {
+    /**
+     * Earlier releases emptied a detached store to attach it again, under a layout that is younger than the move's links. Until that
+     * copy is whole it cannot fill a disk from before then.
+     */
+    private static boolean predatesLayout(Dataset dataset, Shard link) {
         ShardFacts facts = link.seen().facts();
         Epoch onDisk =
                 facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
         if (onDisk == null || !dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
             return false;
         }
-        Epoch detach = dataset.running().lastDetachedAt();
-        return detach != null
-                && detach.isAfter(onDisk)
+        Epoch added = new Epoch(dataset.running().layoutId().value());
+        return added.isAfter(dataset.shapedAt())
+                && added.isAfter(onDisk)
+                && isHeld(dataset, link)
                 && !link.mirror(dataset.running().layoutId()).copied();
     }
 
@@ -174,31 +184,9 @@ public final class Detaches {
                 && facts != null
                 && facts.move() != null
                 && facts.move().newIsBlank()
-                && link.servers().trustedAt().isAfter(dataset.reportsCountFrom())
+                && link.servers().trustedAt().value()
+                        > dataset.running().layoutId().value()
                 && isHeld(dataset, link);
-    }
-
-    /** The new layout comes back under a new identity, so nothing that was reported about the last one counts. */
-    static Outcome reattach(
-            Draft draft, Dataset dataset, Command.Start start, @Nullable Findings findings, List<Integer> unreachable) {
-        List<Blocker> blockers = Gates.health(dataset);
-        blockers.addAll(gate(dataset));
-        blockers.addAll(oldServerAway(dataset, unreachable));
-        blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !isHeld(dataset, link)));
-        Gates.require(blockers);
-        Outcome.Question question = new Outcome.InspectReattach(Inspection.OfReattach.of(
-                dataset.name(), dataset.store(), dataset.running().orders()));
-        return Commands.onceAnswered(question, findings, _ -> attach(draft, dataset, start));
-    }
-
-    private static Outcome attach(Draft draft, Dataset dataset, Command.Start start) {
-        Epoch epoch = Migrations.begin(
-                draft, start, dataset.running().withDrainFirst(false).move());
-        forgetFacts(draft, dataset, _ -> true);
-        return Commands.changed(
-                "attaching store " + start.plan().store() + " again, to be emptied and copied afresh"
-                        + (start.paused() ? ", paused" : ""),
-                epoch);
     }
 
     /** What refuses a detach or, once one is committed, keeps a store from applying it. */
@@ -208,7 +196,7 @@ public final class Detaches {
                 link -> isHeld(dataset, link),
                 link -> List.of(Blocker.of(
                         "old_store_restarted",
-                        hasLostDetach(dataset, link) || predatesEmptiedStore(dataset, link)
+                        hasLostDetach(dataset, link) || predatesLayout(dataset, link)
                                 ? "the old server is back on a disk from before the detach, and lacks what was written since that was saved"
                                 : "the old server has restarted since it was last compared with the new one, so its disk may be old",
                         wayPastTheGate(dataset))));
@@ -218,17 +206,13 @@ public final class Detaches {
     private static String wayPastTheGate(Dataset dataset) {
         String state = "if store " + dataset.store().name() + " lost nothing, run: "
                 + Next.detachWithStatement(dataset.running().name());
-        if (dataset.shards().stream().anyMatch(link -> hasLostDetach(dataset, link))) {
-            return "restore a backup from after the detach; store "
-                    + dataset.running().plan().store() + " still has every write up to it; or, " + state;
-        }
         if (dataset.running().detach() != null) {
-            return state;
+            return "upgrade the agents, and it is readmitted; or, " + state;
         }
         if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
             return "restore a backup of the old server and wait for the readmit; or, " + state;
         }
-        if (dataset.shards().stream().anyMatch(link -> predatesEmptiedStore(dataset, link))) {
+        if (dataset.shards().stream().anyMatch(link -> predatesLayout(dataset, link))) {
             return "restore a backup from after the detach, since store "
                     + dataset.running().plan().store()
                     + " has been emptied and its new copy is not whole; or, to go on without what this disk lacks, run: "
@@ -287,10 +271,10 @@ public final class Detaches {
         return Blocker.of(
                 "detached",
                 "store " + dataset.running().plan().store() + " is detached, and is no longer written",
-                "to copy afresh, run: switchback start FILE, with the same plan");
+                "to attach it again, run: switchback start FILE, with the same plan");
     }
 
-    private static Epoch begin(Draft draft, Dataset dataset, Migration migration, Migration.Detach.Then then) {
+    static Epoch begin(Draft draft, Dataset dataset, Migration migration, Migration.Detach.Then then) {
         Epoch epoch = openOldAlone(draft, dataset, _ -> true);
         draft.emit(new Event.MigrationSet(migration.detached(new Migration.Detach(epoch, then))));
         return epoch;
@@ -309,7 +293,7 @@ public final class Detaches {
     }
 
     /** The next facts will have another boot, and that has no order against the last one. */
-    private static void forgetFacts(Draft draft, Dataset dataset, Predicate<Shard> links) {
+    static void forgetFacts(Draft draft, Dataset dataset, Predicate<Shard> links) {
         Map<Integer, Sighting> sightings = new TreeMap<>();
         for (Shard link : dataset.shards().stream().filter(links).toList()) {
             Servers servers = link.servers();

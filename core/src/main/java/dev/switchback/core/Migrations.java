@@ -15,7 +15,6 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.DirectSql;
-import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
@@ -41,7 +40,7 @@ final class Migrations {
         return question(state, plan.withDirectSql(preview.plan().directSql()));
     }
 
-    static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings, List<Integer> unreachable) {
+    static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings) {
         Plan plan = completed(draft.state(), given.plan());
         Command.Start start = new Command.Start(plan, given.throttle(), given.paused(), given.store());
         Checks.throttle(start.throttle());
@@ -51,9 +50,9 @@ final class Migrations {
         started.ifPresent(dataset -> Moves.requireSameChoice(dataset, plan, directSql));
         if (draft.state()
                 .migrating(plan.migration())
-                .filter(dataset -> dataset.isIn(MigrationOrders.Stage.DETACHED))
+                .filter(Reattachments::isAwaited)
                 .isPresent()) {
-            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start, findings, unreachable);
+            return Reattachments.start(draft, draft.state().dataset(plan.dataset()), start, findings);
         }
         if (started.isPresent()) {
             return Commands.alreadySo(
@@ -80,18 +79,13 @@ final class Migrations {
     }
 
     /** Raises every slice, and adds the plan's layout under that epoch. */
-    static Epoch begin(Draft draft, Command.Start start, @Nullable MoveOrders move) {
+    private static Epoch begin(Draft draft, Command.Start start, @Nullable MoveOrders move) {
         Plan plan = start.plan();
         Epoch epoch = draft.raiseAll(plan.dataset());
         Dataset dataset = draft.state().dataset(plan.dataset());
-        // A detached store comes back as it was last amended.
-        Migration detached = dataset.migration();
-        Layout layout = detached == null
-                ? dataset.layout().successor(LayoutId.addedAt(epoch), plan)
-                : detached.orders().layout().withId(LayoutId.addedAt(epoch));
         MigrationOrders orders = new MigrationOrders(
                 plan,
-                layout,
+                dataset.layout().successor(LayoutId.addedAt(epoch), plan),
                 MigrationOrders.Stage.MIRRORING,
                 start.paused(),
                 start.throttle(),
@@ -100,10 +94,8 @@ final class Migrations {
                 false,
                 false,
                 move,
-                detached == null ? null : detached.orders().amendment());
-        Migration.Detach detach = detached == null ? null : detached.detach();
-        draft.emit(new Event.MigrationSet(
-                new Migration(orders, null, null, null, detach == null ? null : detach.epoch())));
+                null);
+        draft.emit(new Event.MigrationSet(new Migration(orders, null, null, null, null)));
         return epoch;
     }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -47,6 +48,8 @@ final class Reports {
                 Contracts.repeatDeclined(draft, draft.state().dataset(before.name()));
             }
             Milestones.pass(draft, before);
+            Optional.ofNullable(draft.state().datasets().get(before.name()))
+                    .ifPresent(dataset -> Reattachments.advance(draft, dataset));
         }
         Moves.advance(draft);
     }
@@ -114,7 +117,8 @@ final class Reports {
                     && dataset.moving()
                     && dataset.shards().stream()
                             .filter(needy)
-                            .allMatch(link -> link.intent().epoch().equals(dataset.reportsCountFrom()));
+                            .allMatch(link -> link.intent().epoch().value()
+                                    == dataset.running().layoutId().value());
             Epoch epoch = draft.raise(
                     dataset.name(),
                     needy,

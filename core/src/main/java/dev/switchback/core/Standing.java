@@ -11,6 +11,7 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a running migration stands, by committed facts alone. */
@@ -107,7 +108,12 @@ final class Standing {
     /** The writes that are outside the promise of two copies. */
     List<String> notes(State state) {
         if (migration.detach() != null) {
-            return isDetached() ? List.of(Detaches.oneCopy(dataset)) : List.of();
+            return isDetached()
+                    ? Stream.concat(
+                                    Stream.of(Detaches.oneCopy(dataset)),
+                                    Suspensions.possibleLoss(state, dataset).stream())
+                            .toList()
+                    : List.of();
         }
         List<String> notes = new ArrayList<>(Suspensions.notes(dataset));
         Suspensions.possibleLoss(state, dataset).ifPresent(notes::add);

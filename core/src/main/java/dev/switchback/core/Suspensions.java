@@ -34,7 +34,7 @@ public final class Suspensions {
     /** An agent calls it an outage only once a delivery has hung for the other half. */
     private static final Duration AFTER_A_HUNG_DELIVERY = WhenDown.SUSPEND_AFTER.dividedBy(2);
 
-    private static final String MAY_BE_LOST = "writes_may_be_lost";
+    static final String MAY_BE_LOST = "writes_may_be_lost";
 
     private Suspensions() {}
 
@@ -99,7 +99,9 @@ public final class Suspensions {
         Dataset dataset = draft.state().dataset(name);
         Function<Shard, String> seenRuns =
                 link -> Objects.requireNonNull(link.seen().facts()).boot();
-        Predicate<Shard> back = link -> readmitsWhileOpen(draft.state(), dataset, link) && isBack(link);
+        Predicate<Shard> back = link -> readmitsWhileOpen(draft.state(), dataset, link)
+                && isBack(link)
+                && dataset.running().detachAgain() == null;
         order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
         order(draft, dataset, back.and(Suspensions::isSuspended), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
@@ -132,7 +134,7 @@ public final class Suspensions {
                 || (facts != null && facts.move() != null && facts.move().suspended());
     }
 
-    /** For {@code status}: the latest such restart since the new store was last emptied. */
+    /** For {@code status}: the latest such restart in this move. */
     static Optional<String> possibleLoss(State state, Dataset dataset) {
         Migration migration = dataset.running();
         return state.audit().changes().reversed().stream()
@@ -153,7 +155,7 @@ public final class Suspensions {
                 && !onDisk.isAfter(link.intent().epoch());
     }
 
-    private static String trustedRunAlone(Shard link) {
+    static String trustedRunAlone(Shard link) {
         return ShardFacts.bootOfLink(link.servers().trustedBoot(), "");
     }
 
@@ -165,7 +167,7 @@ public final class Suspensions {
                 && (isSuspended(link) || !Agents.cannotSuspend(state))
                 && ShardFacts.oldBootOf(facts.boot()).equals(link.servers().trustedBoot())
                 // The first readmit only attaches the empty mirror.
-                && link.intent().epoch().isAfter(dataset.reportsCountFrom());
+                && link.intent().epoch().value() > dataset.running().layoutId().value();
     }
 
     /** Only a look that shows the suspension can have been made after the new store was lost. */
@@ -183,7 +185,7 @@ public final class Suspensions {
     private static boolean isEligible(Dataset dataset, Shard link) {
         return dataset.moving()
                 && dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                && dataset.running().plan().whenDown() == WhenDown.SUSPEND
+                && (dataset.running().plan().whenDown() == WhenDown.SUSPEND || isSuspended(link))
                 && dataset.running().hasNeverCutOver(link.number());
     }
 
@@ -201,7 +203,8 @@ public final class Suspensions {
         Epoch epoch =
                 draft.raise(dataset.name(), links, (link, next) -> link.intent().suspending(runs.apply(link), next));
         Migration migration = dataset.running();
-        if (migration.orders().repair() != null) {
+        if (migration.orders().repair() != null
+                && !dataset.shards().stream().filter(links).allMatch(Suspensions::isSuspended)) {
             // These links will run the round again, and nobody has asked them to repair what they find then.
             draft.emit(new Event.MigrationSet(migration.withRound(migration.verifyRound())));
         }

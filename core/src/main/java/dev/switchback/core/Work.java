@@ -78,23 +78,22 @@ final class Work {
 
     /** A committed detach that some old server will not apply, or a readmit that is withheld, because it has restarted. */
     Optional<Stall> heldForAStatement() {
-        if (dataset.moving()
-                && dataset.shards().stream()
-                        .anyMatch(link -> Detaches.isUnvouched(dataset, link)
-                                || (Detaches.hasLostDetach(dataset, link) && Detaches.isHeld(dataset, link)))) {
+        if (dataset.moving() && dataset.shards().stream().anyMatch(link -> Detaches.isUnvouched(dataset, link))) {
             return Optional.of(new Stall(Detaches.gate(dataset), null));
         }
-        List<Blocker> held = dataset.isIn(MigrationOrders.Stage.DETACHED) ? Detaches.gate(dataset) : List.of();
-        return held.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Stall(
-                        held, Next.detachWithStatement(dataset.running().name())));
+        boolean held = dataset.isIn(MigrationOrders.Stage.DETACHED)
+                && !Detaches.gate(dataset).isEmpty();
+        return held ? Optional.of(new Stall(Detaches.gate(dataset), null)) : Optional.empty();
     }
 
     /** The other store of a move has been unavailable for this long, and no policy will do without it. */
     Optional<Stall> outage(Duration limit) {
         if (Detaches.policy(dataset).isPresent() && newStoreLostFor(Duration.ZERO)) {
             return Optional.empty();
+        }
+        if (dataset.moving() && dataset.running().detachAgain() != null) {
+            // An old server waits for that store, so a detach would be refused.
+            return outage(limit, null).map(_ -> new Stall(Detaches.gate(dataset), null));
         }
         return outage(limit, commandWithoutOtherStore());
     }

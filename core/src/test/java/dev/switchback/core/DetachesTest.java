@@ -66,7 +66,7 @@ class DetachesTest {
     }
 
     @Test
-    void aDetachOpensTheTrustedRunAloneUntilStartAttachesANewLayout() {
+    void aDetachOpensTheTrustedRunAloneUntilStartCatchesTheNewStoreUp() {
         MoveScenario move = withTheNewStoreDead();
         MigrationOrders first = move.rules.orders().migration();
 
@@ -93,9 +93,10 @@ class DetachesTest {
 
         move.leave.forEach(move::restart);
         assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
-        assertThat(move.rules.orders().migration().layout().id())
-                .isNotEqualTo(first.layout().id());
-        assertThat(move.rules.orders().migration().move()).isEqualTo(first.move());
+        assertThat(move.rules.orders().migration().layout()).isEqualTo(first.layout());
+        assertThat(move.rules.orders().migration().repair()).isEqualTo(MigrationOrders.RepairSource.OLD);
+        assertThat(move.rules.actions())
+                .containsSubsequence("start", "detached", "start", "catch_up", "attach", "verified");
     }
 
     @Test
@@ -199,20 +200,48 @@ class DetachesTest {
     }
 
     @Test
-    void aRestartBetweenADetachAndItsReportIsNeverReadmittedUnasked() {
+    void aRestartBetweenADetachAndItsReportNeedsTheNewStoreOrAStatement() {
         MoveScenario move = withTheNewStoreDead().run(DETACH);
-        move.step(move.rules.orders(), 0);
-        ShardReport applied = move.look(move.rules.orders(), 0);
-        DatasetOrders ordered = move.rules.orders();
-
+        move.step(move.rules.orders(), 2);
+        ShardReport applied = move.look(move.rules.orders(), 2);
         move.restart(move.main.getFirst()).settle().rules.deliver(applied);
 
-        MigrationStatus status = move.settle().status();
-        assertThat(move.rules.orders()).isEqualTo(ordered);
+        MigrationStatus status = move.settle().hear(Statuses.OUTAGE_WAIT).status();
+        assertThat(move.links().getFirst().inDoubt).isTrue();
+        assertThat(move.links().getLast().suspended).as("the other links go on").isTrue();
         assertThat(status.busy()).isFalse();
-        assertThat(status.next()).isEqualTo("switchback rollback --detach --old-store-lost-nothing move");
+        assertThat(status.next()).as("the statement may well be false").isNull();
+        assertThat(status.blockers().getFirst().next())
+                .contains("bring the new store back", "--old-store-lost-nothing");
         assertThat(move.rules.refusal(DETACH)).containsExactly("old_store_restarted");
+
         assertThat(move.run(VOUCH).settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @Test
+    void withTheNewStoreBackThatServerIsReadmittedAndTheRemovalGoesOn() {
+        MoveScenario move = withTheNewStoreDead().run(REMOVE);
+        move.restart(move.main.getFirst()).settle();
+        ModelLink link = move.links().getFirst();
+        assertThat(move.rules.orders().leftovers()).isNull();
+
+        move.leave.forEach(move::restart);
+
+        assertThat(move.settle().settle().status().phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(link.inDoubt).isFalse();
+        assertThat(move.rules.actions())
+                .containsSubsequence("detach_lifted", "readmit", "detach", "move_ended")
+                .doesNotContain("catch_up", "writes_may_be_lost");
+    }
+
+    @Test
+    void startKeepsAStoreAttachedWhoseDetachWasLifted() {
+        MoveScenario move = withTheNewStoreDead().run(DETACH);
+        move.restart(move.main.getFirst()).settle().run(START);
+
+        move.leave.forEach(move::restart);
+
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }
 
     @Test
@@ -225,13 +254,15 @@ class DetachesTest {
                         look.dataset(), look.shard(), 0, look.ordersEpoch(), null, true, look.progress(), "a.9")));
 
         reportWiped.run();
+        reportWiped.run();
         assertThat(move.rules.orders().leftovers()).isNull();
-        assertThat(codes(move.status().blockers())).containsExactly("schema_lost", "old_store_restarted");
+        assertThat(codes(move.status().blockers())).startsWith("schema_lost");
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
         assertThat(move.status().blockers().getFirst().next())
                 .contains("later backup")
                 .doesNotContain("release");
 
-        move.run(VOUCH);
+        move.run(VOUCH).settle();
         reportWiped.run();
         assertThat(move.rules.orders().leftovers()).isNotNull();
     }
@@ -324,7 +355,7 @@ class DetachesTest {
     void norIsItClearedIfTheServerIsEmptiedAfterTheDetach() {
         MoveScenario committed = reportEmptied(MoveScenario.cutOver().run(REMOVE));
         assertThat(committed.rules.orders().leftovers()).isNull();
-        assertThat(codes(committed.status().blockers())).contains("old_store_restarted");
+        assertThat(committed.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
 
         MoveScenario reported = reportEmptied(MoveScenario.cutOver().run(DETACH).settle());
         assertThat(reported.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
@@ -372,61 +403,54 @@ class DetachesTest {
     }
 
     @Test
-    void aDiskFromBeforeTheDetachIsHeldAndTheNewStoreIsNotEmptied() {
+    void aDiskFromBeforeTheDetachIsGivenWhatTheNewStoreHasAndTheLossSinceIsTold() {
         MoveScenario move = MoveScenario.cutOver();
         ModelLink link = move.links().getFirst();
         Epoch saved = link.epoch;
-        DatasetOrders ordered = move.run(DETACH).settle().rules.orders();
-
+        move.run(DETACH).settle();
         link.epoch = saved;
-        MigrationStatus status = move.restart(link.old).settle().status();
 
-        assertThat(link.epoch).isEqualTo(saved);
-        assertThat(move.rules.orders().shards().getFirst())
-                .isEqualTo(ordered.shards().getFirst());
-        assertThat(status.busy()).isFalse();
-        assertThat(status.next()).as("the statement may well be false").isNull();
-        assertThat(status.blockers().getFirst().message()).contains("from before the detach");
-        assertThat(move.rules.refusal(START)).containsExactly("old_store_restarted");
+        move.restart(link.old).report();
         assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+        MigrationStatus status = move.settle().status();
 
-        assertThat(move.run(VOUCH).settle().run(START).settle().status().phase())
-                .isEqualTo(Phase.VERIFIED);
+        assertThat(link.inStepAt.isAfter(saved)).isTrue();
+        assertThat(status.phase()).isEqualTo(Phase.DETACHED);
+        assertThat(status.notes().getLast()).contains("the writes since the detach had one copy");
     }
 
     @Test
-    void aLaterDiskEndsThatHoldUnaided() {
-        MoveScenario move = MoveScenario.cutOver();
+    void withoutTheNewStoreItIsHeldUntilALaterDiskComes() {
+        MoveScenario move = withTheNewStoreDead();
         ModelLink link = move.links().getFirst();
         Epoch early = link.epoch;
         Epoch late = move.run(DETACH).settle().links().getFirst().epoch;
         link.epoch = early;
         move.restart(link.old).settle();
+        assertThat(link.epoch).isEqualTo(early);
 
         link.epoch = late;
+        move.links().get(1).epoch = late;
 
         assertThat(move.restart(link.old).settle().status().next()).isEqualTo("switchback start FILE");
     }
 
     @Test
-    void aDiskFromBeforeTheDetachIsHeldWhileTheNewCopyIsNotWhole() {
+    void aStoreThatAnEarlierReleaseEmptiedFillsNoDiskFromBeforeThenUntilItsCopyIsWhole() {
         MoveScenario move = MoveScenario.cutOver();
         ModelLink link = move.links().getFirst();
         Epoch early = link.epoch;
-        Epoch late = move.run(DETACH).settle().links().getFirst().epoch;
-        move.run(START).run(new Command.Pause(MOVE)).settle();
-
+        move.run(DETACH).settle().attachAgainAsAnEarlierRelease().settle();
+        Epoch late = link.epoch;
         link.epoch = early;
+
         MigrationStatus status = move.restart(link.old).settle().status();
 
         assertThat(link.epoch).isEqualTo(early);
         assertThat(status.busy()).isFalse();
         assertThat(status.next()).isNull();
         assertThat(status.blockers().getFirst().message()).contains("from before the detach");
-        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
-
         link.epoch = late;
-
         assertThat(move.restart(link.old)
                         .settle()
                         .run(new Command.Resume(MOVE))
@@ -437,20 +461,7 @@ class DetachesTest {
     }
 
     @Test
-    void theStatementEndsThatHoldToo() {
-        MoveScenario move = MoveScenario.cutOver();
-        ModelLink link = move.links().getFirst();
-        Epoch early = link.epoch;
-        move.run(DETACH).settle().run(START).run(new Command.Pause(MOVE)).settle();
-        link.epoch = early;
-        move.restart(link.old).settle();
-
-        assertThat(move.run(VOUCH).settle().run(START).settle().status().phase())
-                .isEqualTo(Phase.VERIFIED);
-    }
-
-    @Test
-    void aWholeNewCopyBringsADiskFromBeforeTheDetachUpToDate() {
+    void aStoreThatIsAttachedAgainBringsADiskFromBeforeTheDetachUpToDate() {
         MoveScenario move = MoveScenario.cutOver();
         ModelLink link = move.links().getFirst();
         Epoch early = link.epoch;
@@ -465,19 +476,14 @@ class DetachesTest {
     void aDetachedStoreIsNotEmptiedWhileTheOldServerIsAway() {
         MoveScenario move = MoveScenario.cutOver().run(DETACH).settle();
 
-        for (Command emptying : List.of(START, REMOVE)) {
-            Input.Operate operate = new Input.Operate(new CommandRequest("away", "ann", false, emptying), null);
-            assertThat(Detaches.needsOldServers(move.rules.state.dataset(Scenario.DATASET), emptying))
-                    .isTrue();
-            assertThat(Rules.decide(
-                                    move.rules.state,
-                                    new Input.OperateUnseen(operate, List.of(0)),
-                                    move.rules.state.at())
-                            .outcome())
-                    .isInstanceOfSatisfying(
-                            Outcome.Refused.class,
-                            refused -> assertThat(refused.problem().code()).isEqualTo("old_store_unreachable"));
-        }
+        Input.Operate operate = new Input.Operate(new CommandRequest("away", "ann", false, REMOVE), null);
+        assertThat(Detaches.needsOldServers(move.rules.state.dataset(Scenario.DATASET), REMOVE))
+                .isTrue();
+        assertThat(Rules.decide(move.rules.state, new Input.OperateUnseen(operate, List.of(0)), move.rules.state.at())
+                        .outcome())
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.problem().code()).isEqualTo("old_store_unreachable"));
     }
 
     @Test

@@ -36,7 +36,7 @@ final class ModelLink {
     /** The new store has been sent nothing since the old one took its epoch. */
     boolean away;
 
-    /** Some slice has been opened in the new store since that was last emptied. */
+    /** Some slice has been opened in the new store since that was last detached. */
     boolean served;
 
     /** The old server has restarted since it was last reconciled with the new one, so it may have lost writes. */
@@ -44,6 +44,9 @@ final class ModelLink {
 
     /** The new store has come back empty, and no readmit has begun there. */
     boolean blank;
+
+    /** The epoch at which the stores were last reconciled. */
+    Epoch inStepAt = Epoch.NONE;
 
     List<Blocker> faults = List.of();
     List<String> writers = List.of();
@@ -77,10 +80,9 @@ final class ModelLink {
                 epoch = orders.epoch();
                 routes = orders.routes();
                 open = alone = detached = true;
-                mirror = null;
                 suspended = served = false;
             }
-        } else if (mirror == null && migration.stage() == MigrationOrders.Stage.MIRRORING) {
+        } else if (!migration.layout().id().equals(mirror) && migration.stage() == MigrationOrders.Stage.MIRRORING) {
             mirror = migration.layout().id();
             admittedBoot = "";
             verified = false;
@@ -130,6 +132,12 @@ final class ModelLink {
                 old.up && !target.up ? epoch : null);
     }
 
+    /** Whether the new store has yet to catch up from a detach. */
+    boolean followsADetach(MigrationOrders migration) {
+        Epoch detach = migration.move().detachedAt();
+        return detach != null && detach.isAfter(inStepAt);
+    }
+
     private void suspend(MigrationOrders migration, ShardOrders orders) {
         if (!old.up
                 || latestOrders.isAfter(orders.epoch())
@@ -141,11 +149,13 @@ final class ModelLink {
             epoch = orders.epoch();
             routes = orders.routes();
             open = suspended = true;
+            served &= !followsADetach(migration);
             away = ShardFacts.newBootOf(orders.boot()).isEmpty();
             alone = detached = false;
         } else if (suspended && target.up && boot(migration).equals(orders.boot())) {
             admit(migration);
             suspended = false;
+            inStepAt = epoch;
             verifiedRound = 0;
         } else if (!suspended && target.up && isAdmitted(migration)) {
             verify(migration);
@@ -169,6 +179,7 @@ final class ModelLink {
             alone = contracting;
             mirror = contracting ? null : mirror;
             inDoubt = detached = suspended = false;
+            inStepAt = epoch;
             served |= Shard.count(routes, migration.layout().id()) > 0;
         } else {
             verify(migration);

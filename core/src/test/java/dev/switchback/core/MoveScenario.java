@@ -2,12 +2,17 @@ package dev.switchback.core;
 
 import static dev.switchback.core.Scenario.DATASET;
 
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Migration;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -111,6 +116,30 @@ final class MoveScenario {
                 .flatMap(List::stream)
                 .filter(link -> link.old.equals(server))
                 .forEach(link -> link.inDoubt |= !link.away);
+        return this;
+    }
+
+    /** Paused, and under a new layout, for which the new store is emptied. */
+    MoveScenario attachAgainAsAnEarlierRelease() {
+        Draft draft = new Draft(rules.state, rules.state.at());
+        Dataset dataset = rules.state.dataset(DATASET);
+        Epoch epoch = draft.raiseAll(DATASET);
+        MigrationOrders was = dataset.running().orders();
+        MigrationOrders afresh = new MigrationOrders(
+                was.plan(),
+                was.layout().withId(LayoutId.addedAt(epoch)),
+                MigrationOrders.Stage.MIRRORING,
+                true,
+                was.throttle(),
+                1,
+                null,
+                false,
+                false,
+                was.move(),
+                null);
+        draft.emit(new Event.MigrationSet(new Migration(afresh, null, null, null, null)));
+        Detaches.forgetFacts(draft, dataset, _ -> true);
+        rules.state = draft.state();
         return this;
     }
 

@@ -11,6 +11,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class MoveSimulation {
         DETACHED,
         OLD_STORE_RESTARTED,
         DETACH_REFUSED,
+        DETACH_LIFTED,
         VOUCHED_AFTER_DETACH,
         READMITTED_ALONE,
         REATTACHED,
@@ -164,6 +166,8 @@ final class MoveSimulation {
 
     private void command(Command command) {
         DatasetOrders was = rules.orders();
+        boolean lifted = was.migration() != null
+                && rules.state.dataset(DATASET).running().detachAgain() != null;
         Outcome outcome = rules.send(rules.request(command));
         if (outcome instanceof Outcome.Refused(Problem problem) && command instanceof Command.Rollback rollback) {
             assertThat(problem.code()).isIn("contracted", "no_such_migration", "old_store_restarted");
@@ -176,7 +180,7 @@ final class MoveSimulation {
             boolean raised = !rules.orders().shards().equals(was.shards());
             if (rollback.oldStoreLostNothing()) {
                 world.main.forEach(server -> vouched.add(server.boot()));
-                if (raised && was.migration().stage() == MigrationOrders.Stage.DETACHED) {
+                if (raised && lifted) {
                     reached.add(Branch.VOUCHED_AFTER_DETACH);
                 }
             } else if (raised
@@ -206,11 +210,13 @@ final class MoveSimulation {
         }
         if (link != null && link.suspended && link.epoch.isAfter(held)) {
             if (link.open) {
-                assertThat(link.inDoubt)
+                assertThat(link.inDoubt && !wasDetached)
                         .as("an old server that may have lost writes never goes on without the new one unasked")
                         .isFalse();
-                assertThat(link.served || whenDown == WhenDown.WAIT)
-                        .as("only a store that has never served is suspended, and only if the plan allows it")
+                link.inDoubt = false;
+                assertThat(link.served || (whenDown == WhenDown.WAIT && !link.followsADetach(orders.migration())))
+                        .as(
+                                "a store is suspended only to end a detach, or if it has never served and the plan allows it")
                         .isFalse();
             } else {
                 reached.add(Branch.READMIT_DURING_A_SUSPENSION);
@@ -245,8 +251,12 @@ final class MoveSimulation {
             assertThat(links)
                     .as("a move ends only once no link needs the other store")
                     .allMatch(link -> link.alone && link.detached != contracted);
-        } else if (!orders.migration().layout().equals(was.migration().layout())) {
-            assertThat(links).as("the new store is emptied only after a detach").allMatch(link -> link.detached);
+        } else if (was.migration().stage() == MigrationOrders.Stage.DETACHED
+                && orders.migration().stage() == MigrationOrders.Stage.MIRRORING) {
+            assertThat(orders.migration().layout())
+                    .as("the new store keeps its records")
+                    .isEqualTo(was.migration().layout());
+            assertThat(orders.shards()).as("a detach ends in a suspension").allMatch(ShardOrders::suspension);
             reached.add(Branch.REATTACHED);
         } else {
             raisedLinks(was, orders)

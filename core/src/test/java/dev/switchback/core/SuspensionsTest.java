@@ -194,6 +194,9 @@ class SuspensionsTest {
         move.run(MoveScenario.DETACH).settle().run(unsaid).settle();
 
         assertThat(move.status().whenDown()).isEqualTo(WhenDown.SUSPEND);
+        // The readmits take the place of the catch-ups' intents.
+        move.main.forEach(move::restart);
+        move.settle();
         assertThat(suspended(outage(move))).isEqualTo(LINKS_OF_X);
     }
 

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a link's suspension: the old store goes on alone and, once the orders name a run of the new store, sends it
@@ -71,17 +72,21 @@ final class CatchUp {
             if (!isAt(ofNew, epoch)) {
                 throw StoreException.notReady(next.name() + " has restarted, or has later orders");
             }
-            takeBack(epoch, ofOld, ofNew, attempt);
+            takeBack(epoch, LinkWork.move(dataset).detachedAt(), ofOld, ofNew, attempt);
         }
     }
 
-    private void takeBack(Epoch epoch, Standing ofOld, Standing ofNew, LockAttempt attempt)
+    private void takeBack(Epoch epoch, @Nullable Epoch detach, Standing ofOld, Standing ofNew, LockAttempt attempt)
             throws InterruptedException {
         Reconciler reconciler = new Reconciler(ends, epoch);
         if (ofOld.alone()) {
             if (!sentAt.equals(epoch)) {
                 next.fences().forgetVerdict(epoch);
                 LinkSweep.levelFloors(ends);
+                if (detach != null) {
+                    // The controllers trust this run, so it has every acknowledged write.
+                    new Arbiter(ends, epoch).dropAbandoned(detach, true);
+                }
                 reconciler.recallDeletes();
                 reconciler.send(old);
                 reconciler.passOnHorizon(old);

@@ -14,9 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +38,11 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
         ends.next().ranges().misfits(from, upto).stream()
                 .gather(Gatherers.windowFixed(MISFITS_AT_ONCE))
                 .forEach(ends::retryMisfits);
-        Map<List<String>, Optional<Long>> inOld = ends.old().ranges().hashes(from, upto);
-        Map<List<String>, Optional<Long>> inNew = ends.next().ranges().hashes(from, upto);
-        List<List<String>> suspects = Stream.concat(inOld.keySet().stream(), inNew.keySet().stream())
-                .distinct()
-                .filter(key -> inOld.getOrDefault(key, Optional.empty()).isEmpty()
-                        || !Objects.equals(inOld.get(key), inNew.get(key)))
-                .toList();
         Map<List<String>, String> differences = new LinkedHashMap<>();
-        suspects.stream()
-                .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
-                .forEach(keys -> differences.putAll(examine(keys)));
+        new Digests(ends)
+                .unequal(from, upto).stream()
+                        .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                        .forEach(keys -> differences.putAll(examine(keys)));
         return differences;
     }
 

@@ -97,8 +97,7 @@ final class LinkMirror implements Mirror {
     public int verify(int size) {
         return verifying.run(range -> {
             Ranges.Digest chunk = old.digest(range.from(), range.upto(), range.chunkSize(size));
-            Long mirrored = next.digest(range.from(), chunk.ends(), 0).value();
-            Map<List<String>, String> differences = mirrored != null && mirrored.equals(chunk.value())
+            Map<List<String>, String> differences = new Digests(ends).agreeOn(range.from(), chunk)
                     ? Map.of()
                     : new Drill(ends, range.readmit(), range.round() == round ? repair : null)
                             .differences(range.from(), chunk.ends());

@@ -126,7 +126,8 @@ final class LinkSteps {
 
     private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
         Epoch epoch = orders.epoch();
-        if (!before.suspended() && before.valid() && before.alone()) {
+        Epoch detach = LinkWork.move(dataset).detachedAt();
+        if (detach == null && !before.suspended() && before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
             beginReadmitOfNew(attempt);
             next.fences().endReadmit(epoch, before);
@@ -140,21 +141,27 @@ final class LinkSteps {
         Standing ofOld;
         try (Fences.Hold held = served ? holdIfOpen(old, before, everySlice()) : Fences.Hold.none(old.fences())) {
             ofNew = beginReadmitOfNew(locks);
-            if (before.suspended()) {
+            if (before.suspended() || (detach != null && before.alone())) {
                 next.fences().forgetVerdict(epoch);
             }
             ofOld = held.fences()
                     .beginReadmit(epoch, ShardFacts.oldBootOf(Objects.requireNonNull(orders.boot())), locks);
         }
         requireAt(ofOld, everySlice());
+        boolean compared = false;
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
+            if (!contracting) {
+                new Arbiter(ends, epoch).requireOneAmendment();
+            }
             LinkSweep.levelFloors(ends);
             Reconciler reconciler = new Reconciler(ends, epoch);
+            reconciler.dropAbandoned(detach);
             reconciler.settleUnfenced(orders.routes());
             old.courier().drain();
             reconciler.takeBack(next.courier()::drain);
             reconciler.recallDeletes();
+            compared = reconciler.compareContent(earlier -> !contracting || earlier.equals(next));
             reconciler.send(old);
             reconciler.passOnHorizon(old);
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
@@ -166,6 +173,10 @@ final class LinkSteps {
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
+        if (compared) {
+            // Or the disk would still count as the earlier one once it has served.
+            new LinkMarks(ends).mark();
+        }
         if (contracting) {
             next.fences().takeOverRules(locks);
             old.side().shutOutReaders();
@@ -209,9 +220,7 @@ final class LinkSteps {
 
     private void detach() throws InterruptedException {
         Standing ofOld = old.installed(dataset, attempt);
-        boolean drainFirst = Objects.requireNonNull(
-                        Objects.requireNonNull(dataset.migration()).move())
-                .drainFirst();
+        boolean drainFirst = LinkWork.move(dataset).drainFirst();
         try (Fences.Hold held = drainFirst ? holdIfOpen(old, ofOld, everySlice()) : Fences.Hold.none(old.fences())) {
             if (drainFirst) {
                 // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.

@@ -10,6 +10,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
@@ -68,6 +69,10 @@ public final class LinkWork implements Workplace {
         this.oldReturn = new OldServerReturn(ends);
         this.vitals = new LinkVitals(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
+    }
+
+    static MoveOrders move(DatasetOrders orders) {
+        return Objects.requireNonNull(Objects.requireNonNull(orders.migration()).move());
     }
 
     static MigrationOrders.Stage stage(DatasetOrders orders) {

@@ -9,7 +9,9 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
@@ -35,6 +37,20 @@ final class Reconciler {
             Ranges.Packed rivals = ends.next().side().journal().packRivals(epoch, keys);
             old.settleUnfenced(epoch, rivals.keys(), rivals.parcel(), isAuthority);
         }
+    }
+
+    /** Comes before the new store's outbox is drained. {@code detach} is the move's last one. */
+    void dropAbandoned(@Nullable Epoch detach) {
+        if (detach != null) {
+            new Arbiter(ends, epoch).dropAbandoned(detach, suspects.oldHolds(detach));
+        }
+    }
+
+    /** Has the later disk's records win where the versions are equal, if the earlier disk is wanted. Says whether it compared any. */
+    boolean compareContent(Predicate<End> wanted) {
+        Optional<End> earlier = suspects.earlier().filter(wanted);
+        earlier.ifPresent(new Arbiter(ends, epoch)::compareContent);
+        return earlier.isPresent();
     }
 
     /** Gives each store back the tombstones that the other one's disk is too old to have taken. Both outboxes must be drained. */

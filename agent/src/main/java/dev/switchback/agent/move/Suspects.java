@@ -66,6 +66,21 @@ final class Suspects {
                 pages(from -> end.ranges().listVersions(epoch, since, from)).iterator();
     }
 
+    /** The end whose disk is the earlier one, if no journal tells what it has missed. */
+    Optional<End> earlier() {
+        if (common != null || isOldUnfilled()) {
+            return Optional.empty();
+        }
+        return ofOld.isBefore(ofNew)
+                ? Optional.of(ends.old())
+                : Optional.of(ends.next()).filter(_ -> ofNew.isBefore(ofOld));
+    }
+
+    /** Whether the old store's disk is from this detach or later. */
+    boolean oldHolds(Epoch detach) {
+        return ofOld.last().isAfter(detach) || (ofOld.isBrokenOff() && !ofOld.isBefore(ofNew));
+    }
+
     /** Whether the old store may lack even the records that nobody has written. */
     boolean isOldUnfilled() {
         return ofOld.isUnfilled();

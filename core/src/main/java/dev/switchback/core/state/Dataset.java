@@ -65,13 +65,18 @@ public record Dataset(
         return migration != null && migration.orders().move() != null;
     }
 
-    /** Reports made under earlier orders number the shards in another way, or are about a layout that was detached. */
+    /** Reports made under earlier orders number the shards in another way, or are from the other side of a detach. */
     public Epoch reportsCountFrom() {
         if (!moving()) {
             return shapedAt;
         }
         Migration.Detach detach = running().detach();
-        return detach == null ? new Epoch(running().layoutId().value()) : detach.epoch();
+        Migration.Reattach reattach = running().reattach();
+        return detach != null
+                ? detach.epoch()
+                : reattach != null
+                        ? reattach.epoch()
+                        : new Epoch(running().layoutId().value());
     }
 
     /** Such as {@code main-0}, or {@code main-0→leave-0} for a link. */

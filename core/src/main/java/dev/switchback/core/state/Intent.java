@@ -51,6 +51,11 @@ public record Intent(
         return new Intent(next, raised(next).routes(), new Readmit(boot, next, Suspension.IN_FORCE, away));
     }
 
+    /** The same for a new store that has been sent nothing since an earlier epoch. */
+    public Intent suspendingSince(Epoch away, String boot, Epoch next) {
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next, Suspension.IN_FORCE, away));
+    }
+
     /** Present if this intent has the old server go on alone. From that epoch on, the new one has been sent nothing. */
     public @Nullable Epoch awaySince() {
         return readmit != null && readmit.epoch().equals(epoch) ? readmit.awaySince() : null;

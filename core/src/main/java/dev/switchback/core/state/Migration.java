@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param handoff the latest cutover or rollback
  * @param approval the latest approval, which may no longer stand
  * @param detach present exactly in the stage {@code DETACHED}
- * @param lastDetachedAt the epoch of the detach after which a move's new store was emptied and attached again
+ * @param reattach present once a move's detached store has been attached again, until its next detach
  */
 public record Migration(
         MigrationOrders orders,
         @Nullable Handoff handoff,
         @Nullable Approval approval,
         @Nullable Detach detach,
-        @Nullable Epoch lastDetachedAt)
+        @Nullable Reattach reattach)
         implements Reversible {
     /**
      * A cutover or a rollback.
@@ -84,6 +84,13 @@ public record Migration(
         }
     }
 
+    /**
+     * The end of a detach.
+     *
+     * @param detachAgain present if nobody asked for it, and it lasts only until every old server has been given what it lacks
+     */
+    public record Reattach(Epoch epoch, Detach.@Nullable Then detachAgain) {}
+
     @Override
     public String name() {
         return plan().migration();
@@ -135,11 +142,11 @@ public record Migration(
     }
 
     public Migration withHandoff(Handoff next) {
-        return new Migration(orders, next, approval, detach, lastDetachedAt);
+        return new Migration(orders, next, approval, detach, reattach);
     }
 
     public Migration withApproval() {
-        return new Migration(orders, handoff, approvalNeeded(), detach, lastDetachedAt);
+        return new Migration(orders, handoff, approvalNeeded(), detach, reattach);
     }
 
     public Migration withStage(MigrationOrders.Stage stage) {
@@ -149,6 +156,30 @@ public record Migration(
     /** No handoff or approval outlasts a detach. */
     public Migration detached(Detach next) {
         return new Migration(withStage(MigrationOrders.Stage.DETACHED).orders, null, null, next, null);
+    }
+
+    /** The old store has had every write meanwhile, so the next round mends from it whatever has changed with no version. */
+    public Migration reattached(Reattach next) {
+        Epoch detachedAt = Objects.requireNonNull(detach).epoch();
+        Migration attached = withNextRound(MigrationOrders.RepairSource.OLD).with(open -> {
+            open.stage = MigrationOrders.Stage.MIRRORING;
+            open.move = new MoveOrders(move().store(), move().design(), false, detachedAt);
+        });
+        return new Migration(attached.orders, null, null, null, next);
+    }
+
+    /** What follows the detach that is to be made again, if one is. */
+    public Detach.@Nullable Then detachAgain() {
+        return reattach == null ? null : reattach.detachAgain();
+    }
+
+    public Migration stayingAttached() {
+        return new Migration(
+                orders,
+                handoff,
+                approval,
+                null,
+                new Reattach(Objects.requireNonNull(reattach).epoch(), null));
     }
 
     public Migration withPace(boolean paused, Throttle throttle) {
@@ -184,11 +215,12 @@ public record Migration(
     }
 
     public Migration withDrainFirst(boolean drainFirst) {
-        return with(next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst));
+        return with(
+                next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst, move().detachedAt()));
     }
 
     public Migration withStore(StoreSpec store) {
-        return with(next -> next.move = new MoveOrders(store, move().design(), false));
+        return with(next -> next.move = new MoveOrders(store, move().design(), false, move().detachedAt()));
     }
 
     /** A new round follows, which no earlier approval covers. */
@@ -203,7 +235,7 @@ public record Migration(
     private Migration with(Consumer<OpenOrders> change) {
         OpenOrders next = new OpenOrders();
         change.accept(next);
-        return new Migration(next.close(), handoff, approval, detach, lastDetachedAt);
+        return new Migration(next.close(), handoff, approval, detach, reattach);
     }
 
     /** The orders' fields, open for one change. */

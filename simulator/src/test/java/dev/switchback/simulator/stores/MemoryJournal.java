@@ -1,6 +1,7 @@
 package dev.switchback.simulator.stores;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -16,6 +17,11 @@ record MemoryJournal(MemorySide side) implements Journal {
                         ? List.of()
                         : List.copyOf(side.link().marks.values()),
                 false);
+    }
+
+    @Override
+    public Disputes disputes() {
+        return new MemoryDisputes(side);
     }
 
     @Override

@@ -266,7 +266,7 @@ record MemoryRanges(MemorySide side) implements Ranges {
         }
     }
 
-    private static List<String> key(Integer id) {
+    static List<String> key(Integer id) {
         return id == null ? null : Items.key(id);
     }
 

@@ -31,9 +31,27 @@ public interface Journal {
         public Epoch last() {
             return marks.isEmpty() ? Epoch.NONE : marks.getLast().readmit();
         }
+
+        /** Whether the other disk has been in step since this one last was. */
+        public boolean isBefore(Past other) {
+            return other.last().isAfter(last()) || (other.last().equals(last()) && places() < other.places());
+        }
+
+        /** Whether its store has stopped posting its writes since it was last in step. */
+        public boolean isBrokenOff() {
+            return !marks.isEmpty() && marks.getLast().wholeAfter() == Long.MAX_VALUE;
+        }
+
+        private long places() {
+            return marks.isEmpty()
+                    ? 0
+                    : marks.getLast().inOld() + marks.getLast().inNew();
+        }
     }
 
     Past past();
+
+    Disputes disputes();
 
     /** The last place. Nothing unless the store has finished that readmit, and has neither restarted nor gone on alone since. */
     Optional<Long> end(Epoch readmit);

@@ -71,6 +71,14 @@ public interface Ranges {
             @Nullable String kind) {
         /** The rows are as the mapping says, but do not give the record back. */
         public static final String UNFIT = "unfit";
+
+        /** How the kind begins for a record that is on the wrong old shard. */
+        private static final String MISPLACED = "misplaced";
+
+        /** Whether the stores hold two records under one version, either of which the other could hold. */
+        public boolean differsAtOneVersion() {
+            return theirs.equals(ours) && kind != null && !kind.equals(UNFIT) && !kind.startsWith(MISPLACED);
+        }
     }
 
     Survey survey();

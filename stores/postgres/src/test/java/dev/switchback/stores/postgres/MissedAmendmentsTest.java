@@ -25,11 +25,12 @@ class MissedAmendmentsTest {
             amendBoth(rig, "ALTER TABLE early RENAME TO filled");
             amendBoth(rig, "ALTER TABLE filled RENAME TO sealed");
 
-            rig.restore(backup).awaitWaiting("may be the same table");
+            backup.restore();
+            rig.readmit().awaitWaiting("may be the same table");
 
             assertThat(rig.old.texts("SELECT id FROM logs ORDER BY id")).containsExactly("1", "11");
             rig.old.alter("ALTER TABLE early RENAME TO sealed");
-            assertThat(rig.fill().verify().faults()).isEmpty();
+            assertThat(rig.awaitRoutes().verify().faults()).isEmpty();
             assertThat(rig.records()).hasSize(2);
         }
     }

@@ -168,7 +168,7 @@ final class MoveRig implements AutoCloseable {
 
     /** Returns once the intent is out, as do the other methods that begin something. */
     MoveRig beginDetach(boolean drainFirst) {
-        move = new MoveOrders(move.store(), move.design(), drainFirst);
+        move = new MoveOrders(move.store(), move.design(), drainFirst, move.detachedAt());
         boots = reports.stream()
                 .map(report -> ShardFacts.bootOfLink(
                         ShardFacts.oldBootOf(report.facts().boot()), ""))
@@ -192,6 +192,7 @@ final class MoveRig implements AutoCloseable {
     }
 
     MoveRig catchUp() {
+        suspension = true;
         boots = reports.stream().map(report -> report.facts().boot()).toList();
         raise().awaitFacts(facts -> !facts.move().suspended());
         suspension = false;
@@ -257,9 +258,30 @@ final class MoveRig implements AutoCloseable {
     }
 
     MoveRig attachAgain() {
-        added = added.withId(LayoutId.addedAt(epoch.next()));
+        return beginAttachingAgain().catchUp();
+    }
+
+    /** Leaves the links suspended. */
+    MoveRig beginAttachingAgain() {
+        endDetach();
+        suspension = true;
+        raise().awaitFacts(facts -> facts.mirror() != null && facts.move().suspended());
+        suspension = false;
+        return this;
+    }
+
+    /** As when the new store restarts before any agent has heard of the suspension. */
+    MoveRig attachAgainByAReadmit() {
+        endDetach();
+        publish(DatasetOrders.Stage.ACTIVE);
+        return awaitFacts(facts -> facts.mirror() != null).beginReadmit().awaitRoutes();
+    }
+
+    private void endDetach() {
+        move = new MoveOrders(move.store(), move.design(), false, epoch);
         stage = MigrationOrders.Stage.MIRRORING;
-        return raise().readmit().awaitRoutes();
+        round++;
+        repair = MigrationOrders.RepairSource.OLD;
     }
 
     /** Returns once the link is open again. A new store that has lost its copy hands its slices back. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
-import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -61,30 +60,6 @@ class RemovedMoveRestoreTest {
             rig.readmit().awaitRoutes();
 
             assertThat(rig.old.texts(ROWS)).containsExactly("(1,)", "(2,3)");
-            assertThat(rig.verify().faults()).isEmpty();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE steps", "ALTER TABLE jobs ALTER tries TYPE integer USING tries * 100"})
-    void soDoesOneThatLacksAStatementWhichNamedNoRecord(String statement) throws SQLException {
-        try (MoveRig rig = new MoveRig("""
-                CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 1), (2, 2);
-                CREATE TABLE steps (job integer, n integer, PRIMARY KEY (job, n)); INSERT INTO steps VALUES (1, 1)""", Json.MAPPER.readTree("{\"jobs\": [\"id\"], \"steps\": [\"job\"]}"))) {
-            Database.Backup backup = rig.backUp(rig.old);
-            rig.old.alter(statement);
-            rig.awaitFacts(facts -> !facts.admitted()).beginReadmit().awaitFacts(ShardFacts::admitted);
-            rig.start().fill().cutOver();
-            Rig.served(rig.send(Kind.PATCH, "2", "{\"tries\": 3}"));
-            List<String> tables = List.of("jobs", "steps");
-            List<String> before = rig.newRows(tables);
-
-            backup.restore();
-            rig.awaitWaiting("restored from before a table was truncated, rewritten or altered");
-            rig.old.alter(statement);
-            rig.readmit().awaitRoutes();
-
-            assertThat(rig.old.rowsOf(tables)).containsExactlyInAnyOrderElementsOf(before);
             assertThat(rig.verify().faults()).isEmpty();
         }
     }

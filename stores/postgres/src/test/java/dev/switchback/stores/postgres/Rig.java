@@ -52,6 +52,7 @@ final class Rig implements AutoCloseable {
     final Database database;
     private PostgresDriver driver = new PostgresDriver();
     private String boot;
+    private boolean readmit;
     private final StoreSpec store;
     private final DatasetSpec dataset;
     private Slicing slicing;
@@ -249,6 +250,15 @@ final class Rig implements AutoCloseable {
         return order(Stage.ACTIVE, null, layout);
     }
 
+    /** The same during a migration that has not been cut over. */
+    Rig readmitMigrating() {
+        boot = lookUnder(orders).boot();
+        readmit = true;
+        order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, layout);
+        readmit = false;
+        return this;
+    }
+
     /** As controllers do that are restored from before it. */
     Rig forgetAmendment() {
         amendment = null;
@@ -358,7 +368,7 @@ final class Rig implements AutoCloseable {
                 slicing,
                 layout,
                 migrationStage == null ? null : migration(migrationStage, null),
-                List.of(new ShardOrders(null, epoch, routes, boot, false)),
+                List.of(new ShardOrders(null, epoch, routes, boot, readmit)),
                 Epoch.NONE,
                 null);
         shard = driver.open(orders, 0);

@@ -70,6 +70,13 @@ public record Changes(Session session, Names names) {
                 : List.of();
     }
 
+    /** The definitions of {@link Found#rules}. */
+    public List<Redefined> gainedRules() {
+        return Facts.areKept(session, names)
+                ? session.records(names.scope().render("shard/changes#gained_rules"), Redefined.class)
+                : List.of();
+    }
+
     /** The columns of the table that have lost theirs. */
     public List<String> droppedDefaults(String table) {
         return definitions().stream()

@@ -22,14 +22,6 @@ public record LeastEpoch(Blueprint blueprint) {
                 : 0;
     }
 
-    /** Whether a statement that changes all records has run on this disk, and has yet to get its epoch. */
-    public static boolean isAwaited(Session session, Names names) {
-        Scope scope = names.scope();
-        return session.isTrue("SELECT " + scope.render("shard/shard#outdated"))
-                || (session.hasRelation(names.code() + ".altered_forms")
-                        && session.isTrue("SELECT " + awaited(scope, names.code())));
-    }
-
     /** A condition, on the views in that schema. */
     private static String awaited(Scope scope, String code) {
         return scope.with("views", code).render(TEMPLATES + "awaited");

@@ -105,7 +105,12 @@ public record Redefinition(
 
     /** For a table that is made in the same transaction, where an index or a check takes no time. A foreign key would meet records in any order. */
     public Redefinition builtAtOnce() {
-        if (!key.isRule() || make != null || definition == null || definition.startsWith("FOREIGN KEY")) {
+        return Objects.toString(definition).startsWith("FOREIGN KEY") ? this : built();
+    }
+
+    /** With the statement that builds it under the table's lock, if it is a rule that has none. */
+    public Redefinition built() {
+        if (!key.isRule() || make != null || definition == null) {
             return this;
         }
         String name = Sql.identifier(key.name());

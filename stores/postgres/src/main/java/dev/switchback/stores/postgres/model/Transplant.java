@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}
  * @param definitions those of the old store from which all this was made
  * @param leastEpoch no version is shown with an earlier one, since a table was rewritten; 0 in a design that gives none
- * @param oldLeastEpochs each old shard's own, which tells a disk from before such a statement; empty in a design that gives none
  * @param demands null in an earlier release's design
  */
 public record Transplant(
@@ -47,7 +46,7 @@ public record Transplant(
         Map<String, String> wholeRows,
         List<PlannedFact> definitions,
         long leastEpoch,
-        List<Long> oldLeastEpochs,
+
         @Nullable Demands demands) {
 
     public static final int FORMAT = 2;
@@ -56,7 +55,6 @@ public record Transplant(
     public Transplant {
         wholeRows = new TreeMap<>(Objects.requireNonNullElse(wholeRows, Map.of()));
         definitions = Objects.requireNonNullElse(definitions, List.of());
-        oldLeastEpochs = Objects.requireNonNullElse(oldLeastEpochs, List.of());
     }
 
     /** A setting that is {@code on} while a record from the other store is being stored. */
@@ -136,7 +134,6 @@ public record Transplant(
                 wholeRows,
                 definitions,
                 leastEpoch,
-                oldLeastEpochs,
                 demands);
     }
 }

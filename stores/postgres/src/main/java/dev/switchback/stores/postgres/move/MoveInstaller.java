@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -14,7 +13,6 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
-import dev.switchback.stores.postgres.codegen.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -162,7 +160,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                                 : "the record's fields are not those of the plan; if the shard was restored from before a change to its tables, make that change again",
                         "start it afresh");
             }
-            requireEveryOverhaul(session, installed);
+
             createState(session, keys, List.of(), strays(blueprint));
             code.prepare(session, blueprint);
             String changedTriggers = PlannedDefinitions.agreeOn(
@@ -180,26 +178,6 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                             + site.names().scope().render("move/move_fences#take_over_fences")
                             + "\n" + site.names().scope().render("shard/shard#unlog_writers"));
         });
-    }
-
-    /**
-     * TRUNCATE and its like raise no record's version, so a readmit would leave such a disk's records as they were. One that shows such
-     * a statement of its own has had it made again, and an emptied store is sent every record.
-     */
-    private void requireEveryOverhaul(Session session, Installed installed) {
-        List<Long> planned = move.transplant().oldLeastEpochs();
-        if (!planned.isEmpty()
-                && !installed.epoch().equals(Epoch.NONE)
-                && LeastEpoch.of(session, site.names()) < planned.get(site.index())
-                && !LeastEpoch.isAwaited(session, site.names())) {
-            throw new StoreException(
-                    StoreException.Kind.FAILED,
-                    "old_disk",
-                    "the shard was restored from before a table was truncated, rewritten or altered at epoch "
-                            + planned.get(site.index())
-                            + "; restore a later disk, or repeat all such statements on this one, in one transaction",
-                    null);
-        }
     }
 
     /** A disk from before the move has the fields that were planned, and then takes in the amendment as any shard does. */

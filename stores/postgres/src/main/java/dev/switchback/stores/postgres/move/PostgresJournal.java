@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -27,6 +28,11 @@ record PostgresJournal(LinkCalls calls) implements Journal {
             return new Past(
                     marks, marks.isEmpty() && session.isTrue(names().scope().render("move/move_refill#was_emptied")));
         }
+    }
+
+    @Override
+    public Disputes disputes() {
+        return new PostgresDisputes(calls);
     }
 
     @Override

@@ -61,7 +61,11 @@ final class AlterationSurvey {
     private record KeptTable(Table table, List<String> key) {}
 
     private record OnShard(
-            Changes.Found found, List<AddedColumn> added, List<String> words, RedefinitionSurvey.OnShard definitions) {}
+            Changes.Found found,
+            List<AddedColumn> added,
+            List<String> words,
+            List<Changes.Redefined> gainedRules,
+            RedefinitionSurvey.OnShard definitions) {}
 
     private AlterationSurvey(Inspector inspector, Inspection.OfAmendment request) {
         this.inspector = inspector;
@@ -129,6 +133,12 @@ final class AlterationSurvey {
                 expansion == null ? List.of() : expansion.replacements(),
                 shards.stream().map(OnShard::definitions).toList(),
                 refusals);
+        if (move == null) {
+            shards.getFirst().gainedRules().stream()
+                    .filter(rule -> shards.stream()
+                            .allMatch(shard -> shard.gainedRules().contains(rule)))
+                    .forEach(redefined::keep);
+        }
         redefinitions = redefined.all();
         rules.removeIf(redefined::drops);
         rules.addAll(redefined.rebuilt());
@@ -235,6 +245,7 @@ final class AlterationSurvey {
                                 Table.require(session, each.relation()).column(Objects.requireNonNull(each.now()))))
                         .toList(),
                 seen.inWords(),
+                seen.gainedRules(),
                 new RedefinitionSurvey.OnShard(
                         oldStore, !found.columns().isEmpty(), seen.definitions(), Facts.agreedKeys(session, names)));
     }

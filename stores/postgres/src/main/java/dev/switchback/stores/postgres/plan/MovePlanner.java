@@ -270,7 +270,6 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 wholeRows(origin, outcome),
                 definitions,
                 Collections.max(leastEpochs),
-                leastEpochs,
                 new Transplant.Demands(origin.sortedKeys(), settingsOf(origin).names()));
     }
 

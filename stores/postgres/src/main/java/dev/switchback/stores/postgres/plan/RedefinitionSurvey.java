@@ -98,6 +98,12 @@ final class RedefinitionSurvey {
                         .allMatch(Redefined::emptyPartition);
     }
 
+    /** Within one store: a rule that every shard has gained, so that a disk from before it gets it as it loses any that it replaced. */
+    void keep(Redefined gained) {
+        fresh.add(new Redefinition(number(), true, gained.key(), gained.root(), gained.now(), gained.make(), true)
+                .built());
+    }
+
     /** The rules of a move that have changed under their names. The new store drops them, and must then be given them again. */
     List<Rule> rebuilt() {
         return rebuilt;

@@ -66,7 +66,17 @@ public record PostgresShard(Site site, Supplier<List<Site>> store) implements Sh
             site.server().routineSteps().inTurn(step);
             new OwedEpoch(site).askIfDue(attempt);
         } else {
+            amendBeforeAReadmit(orders, orders.migration(), attempt);
             step.run();
+        }
+    }
+
+    /** The disk may be from before the amendment, and must not serve without its rules. A rollback overtakes this. */
+    private void amendBeforeAReadmit(DatasetOrders orders, MigrationOrders migration, LockAttempt attempt) {
+        if (migration.amendment() != null
+                && migration.stage() == MigrationOrders.Stage.MIRRORING
+                && orders.shards().get(site.index()).readmit()) {
+            new Refit(site, orders.layout(), migration.layout(), null, migration.amendment()).run(attempt);
         }
     }
 

@@ -26,8 +26,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Gives one shard its store's {@link Redefinition}s. What stands alone comes first, since an added column may use it. */
-public record Redefiner(Names names, List<Redefinition> wanted) {
+/**
+ * Gives one shard its store's {@link Redefinition}s. What stands alone comes first, since an added column may use it.
+ *
+ * @param overrules the disk may be from before the amendment, so a definition of its own is no later change
+ */
+public record Redefiner(Names names, List<Redefinition> wanted, boolean overrules) {
     private static final List<String> NEED_NO_LOCK = List.of("rights for", "comment on");
 
     private static final List<String> DEFINE_A_TYPE = List.of("type", "check", "default", "NOT NULL");
@@ -56,7 +60,12 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                 alteration.redefinitions().stream()
                         .filter(each -> each.inOldStore() == oldStore)
                         .sorted(Redefinition.IN_ORDER)
-                        .toList());
+                        .toList(),
+                false);
+    }
+
+    Redefiner overruling(boolean next) {
+        return new Redefiner(names, wanted, next);
     }
 
     void giveObjects(Site site, Installed installed) {
@@ -96,7 +105,8 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                                         && !isAsWanted(each, held.get(each.key())))
                                 .findAny()
                                 .orElse(each))
-                        .toList());
+                        .toList(),
+                overrules);
     }
 
     /** In the session's transaction, as is the next. */
@@ -187,7 +197,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                                 before.containsKey(key) && !before.get(key).altered());
     }
 
-    private static boolean mustMake(Redefinition each, Map<FactKey, Held> before) {
+    private boolean mustMake(Redefinition each, Map<FactKey, Held> before) {
         Held held = before.get(each.key());
         if (each.make() == null || each.make().isEmpty()) {
             return false;
@@ -196,7 +206,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
             // The shard where a trigger was made has it without its guard.
             return each.key().kind().equals("trigger");
         }
-        if (held != null && held.altered() && !isOfAnAddedColumn(each.key(), before)) {
+        if (!overrules && held != null && held.altered() && !isOfAnAddedColumn(each.key(), before)) {
             throw ProblemException.refused(
                     "schema_changed",
                     each.key().label() + " has been altered again since amend looked at it",

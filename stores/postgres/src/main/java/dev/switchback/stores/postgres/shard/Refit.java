@@ -64,6 +64,7 @@ public record Refit(
     private Optional<Stamp> prepare(Installed installed, LockAttempt attempt) {
         Stamp stamp;
         List<AddedColumn> missing;
+        boolean restarted;
         try (Session session = site.server().brief()) {
             stamp = Stamp.read(session, site.names());
             if (!takesPart(session, installed)
@@ -74,8 +75,12 @@ public record Refit(
                 return Optional.empty();
             }
             missing = missingColumns(session);
+            restarted = move == null
+                    ? !installed.admitted()
+                    : session.isTrue(site.names().scope().render("move/move_disputes#in_doubt"));
         }
-        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
+        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore())
+                .overruling(restarted);
         if (stamp.lacks(amendment)) {
             redefiner.giveObjects(site, installed);
         }
@@ -149,6 +154,7 @@ public record Refit(
                 + carry
                 + owed
                 + Stamp.of(amendment, mayLackRules).owingValues(!owed.isEmpty()).statements(site.names())
+                + (amending && move != null ? site.names().scope().render("move/move_disputes#break_journal") : "")
                 + KeptAmendment.statement(move, site.names())
                 + code.dropOld()
                 + code.seal());

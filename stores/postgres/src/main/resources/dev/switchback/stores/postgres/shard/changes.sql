@@ -55,6 +55,12 @@ LATERAL (SELECT earlier <@ later AND count(DISTINCT xmin::text) = 1
          FROM (SELECT xmin FROM pg_enum WHERE enumtypid = CASE WHEN renames IS NOT NULL THEN to_regtype(holder) END ORDER BY oid LIMIT cardinality(earlier) + 1) oldest) made(dumped)
 ORDER BY holder, kind, name
 
+-- name: gained_rules
+SELECT r.holder, r.kind, r.name, r.root, r.was, r.now, r.make, r.unmake, r.unsettled,
+       false AS added_and_renamed, false AS empty_partition
+FROM ${code}.redefined r JOIN ${code}.added_rules a ON (a.relation, a.kind, a.name) = (r.holder, r.kind, r.name)
+ORDER BY 1, 2, 3
+
 -- name: alter_the_mapping
 -- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
 SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)

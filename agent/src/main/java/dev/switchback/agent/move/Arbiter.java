@@ -1,0 +1,113 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Disputes;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/**
+ * Decides on the records whose versions cannot say which store is right, while both are reconciling at one epoch. The store that
+ * loses saves its rows, and the other one raises its version, so that the record then travels as any lost write does.
+ */
+record Arbiter(Ends ends, Epoch epoch) {
+    private static final int CHUNK_RECORDS = 5_000;
+    private static final int RECORDS_AT_ONCE = 500;
+
+    /** An earlier disk stays closed until it has the amended definitions. It may have a partition that is gone, or lack a rule. */
+    void requireOneAmendment() {
+        if (ends.old().side().journal().disputes().amendment()
+                != ends.next().side().journal().disputes().amendment()) {
+            throw StoreException.notReady("one of the stores has yet to take in an amendment");
+        }
+    }
+
+    /**
+     * Finds what the earlier disk lacks of changes that raised no version: a truncation, a rewrite, a dropped partition, a load
+     * with the triggers off. Only where the copy has passed can the new store tell.
+     */
+    void compareContent(End earlier) {
+        boolean isMendable = earlier.equals(ends.next()) || ends.next().ranges().isCopied();
+        for (Disputes.Span span : ends.next().side().journal().disputes().copied()) {
+            forEachDifference(span, keys -> {
+                if (!isMendable) {
+                    throw held("lacks a change to record " + String.join("/", keys.getFirst())
+                            + " that raised no version, and the copy, which could show it all of those, is not whole");
+                }
+                decide(ends.other(earlier), keys);
+            });
+        }
+    }
+
+    /**
+     * A store that is cut off goes on committing, and no client is told of those writes or shown them. So they give way to the old
+     * store's records, which are the last acknowledged ones if its disk holds the detach.
+     */
+    void dropAbandoned(Epoch detach, boolean oldHoldsTheDetach) {
+        Disputes next = ends.next().side().journal().disputes();
+        List<List<String>> abandoned = next.abandoned(detach);
+        if (abandoned.isEmpty()) {
+            return;
+        }
+        if (!oldHoldsTheDetach) {
+            throw held("is from before the detach, and " + ends.next().name()
+                    + " has writes of which it cannot tell whether they were acknowledged");
+        }
+        abandoned.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).forEach(keys -> {
+            next.giveWay(epoch, keys);
+            ends.old().side().journal().disputes().prevail(epoch, keys);
+            ends.old()
+                    .ranges()
+                    .packToReconcile(epoch, keys)
+                    .forEach(ends.next().side().outbox()::land);
+        });
+        next.forgetAbandoned(epoch, detach);
+    }
+
+    private void decide(End winner, List<List<String>> keys) {
+        ends.next().ranges().voidVerdict();
+        winner.side()
+                .journal()
+                .disputes()
+                .prevail(epoch, ends.other(winner).side().journal().disputes().giveWay(epoch, keys));
+    }
+
+    private void forEachDifference(Disputes.Span span, Consumer<List<List<String>>> action) {
+        Digests digests = new Digests(ends);
+        List<String> from = span.from();
+        do {
+            Ranges.Digest chunk = ends.old().ranges().digest(from, span.upto(), CHUNK_RECORDS);
+            if (!digests.agreeOn(from, chunk)) {
+                digests.unequal(from, chunk.ends()).stream()
+                        .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                        .forEach(keys -> forEachDifference(keys, action));
+            }
+            from = chunk.ends();
+        } while (!Objects.equals(from, span.upto()));
+    }
+
+    private void forEachDifference(List<List<String>> suspects, Consumer<List<List<String>>> action) {
+        for (Parcel parcel : ends.old().ranges().parcels(suspects)) {
+            List<List<String>> keys = ends.next().ranges().compare(parcel).stream()
+                    .filter(Ranges.Comparison::differsAtOneVersion)
+                    .map(Ranges.Comparison::key)
+                    .toList();
+            if (!keys.isEmpty()) {
+                action.accept(keys);
+            }
+        }
+    }
+
+    private StoreException held(String why) {
+        return new StoreException(
+                StoreException.Kind.FAILED,
+                "old_disk",
+                "the disk of " + ends.old().name() + " " + why
+                        + "; to serve it as it is, run: switchback rollback --detach --old-store-lost-nothing NAME",
+                null);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Shard;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MigrationOrders;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Attaching a move's detached store again, with the records that it has. Each link becomes a suspended one, so its old server goes on
+ * serving while the new store catches up, and one that has restarted on an earlier disk is readmitted.
+ */
+final class Reattachments {
+    private Reattachments() {}
+
+    /** Whether {@code start} would attach this migration's store again. */
+    static boolean isAwaited(Dataset dataset) {
+        return dataset.isIn(MigrationOrders.Stage.DETACHED) || dataset.running().detachAgain() != null;
+    }
+
+    static Outcome start(Draft draft, Dataset dataset, Command.Start start, @Nullable Findings findings) {
+        Migration migration = dataset.running().withPace(start.paused(), start.throttle());
+        String message = "attaching store " + start.plan().store() + " again, to catch up and be verified"
+                + (start.paused() ? ", paused" : "");
+        if (migration.detachAgain() != null) {
+            draft.emit(new Event.MigrationSet(migration.stayingAttached()));
+            return Commands.changed(
+                    message, draft.state().dataset(dataset.name()).epoch());
+        }
+        List<Blocker> blockers = Gates.health(dataset);
+        if (Agents.awaitUpgrade(draft.state())) {
+            blockers.add(Blocker.of(
+                    "agents_not_upgraded",
+                    "an earlier release's agents cannot catch a detached store up",
+                    "upgrade the agents"));
+        }
+        blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));
+        Gates.require(blockers);
+        Outcome.Question question = new Outcome.InspectReattach(
+                Inspection.OfReattach.of(dataset.name(), dataset.store(), migration.orders()));
+        return Commands.onceAnswered(
+                question, findings, _ -> Commands.changed(message, attach(draft, dataset, migration, null)));
+    }
+
+    /** Lifts a detach that some old server may not apply, and makes it again once each has been given what it lacks. */
+    static void advance(Draft draft, Dataset dataset) {
+        if (!dataset.moving() || dataset.logIsBehind()) {
+            return;
+        }
+        Migration migration = dataset.running();
+        Migration.Detach detach = migration.detach();
+        Migration.Detach.Then again = migration.detachAgain();
+        List<String> held = dataset.namesOf(link -> Detaches.isHeld(dataset, link));
+        if (detach != null && !held.isEmpty() && !Agents.awaitUpgrade(draft.state())) {
+            lift(draft, dataset, detach, held);
+        } else if (again != null && held.isEmpty()) {
+            Epoch epoch = Detaches.begin(draft, dataset, migration.withDrainFirst(true), again);
+            draft.audit(
+                    Draft.CONTROLLER,
+                    "detach",
+                    migration.name(),
+                    epoch,
+                    "every old server has what the new store had; " + Detaches.oneCopy(dataset));
+        }
+    }
+
+    private static void lift(Draft draft, Dataset dataset, Migration.Detach detach, List<String> held) {
+        Migration migration = dataset.running();
+        Epoch epoch = attach(draft, dataset, migration, detach.then());
+        draft.audit(
+                Draft.CONTROLLER,
+                "detach_lifted",
+                migration.name(),
+                epoch,
+                ShardBlockers.names(held) + ": the old server may lack writes that store "
+                        + migration.plan().store() + " has, and is readmitted first");
+        List<String> lost =
+                dataset.namesOf(link -> Detaches.isHeld(dataset, link) && Detaches.isDetached(dataset, link));
+        if (!lost.isEmpty()) {
+            draft.audit(
+                    Draft.CONTROLLER,
+                    Suspensions.MAY_BE_LOST,
+                    migration.name(),
+                    epoch,
+                    ShardBlockers.names(lost) + ": the old server came back on a disk from before the detach; the"
+                            + " writes since the detach had one copy, and are lost unless a later disk is restored");
+        }
+    }
+
+    private static Epoch attach(
+            Draft draft, Dataset dataset, Migration migration, Migration.Detach.@Nullable Then detachAgain) {
+        Epoch detachedAt = Objects.requireNonNull(migration.detach()).epoch();
+        Epoch epoch = draft.raise(
+                dataset.name(),
+                _ -> true,
+                (Shard link, Epoch next) ->
+                        link.intent().suspendingSince(detachedAt, Suspensions.trustedRunAlone(link), next));
+        draft.emit(new Event.MigrationSet(migration.reattached(new Migration.Reattach(epoch, detachAgain))));
+        Detaches.forgetFacts(draft, dataset, _ -> true);
+        return epoch;
+    }
+}

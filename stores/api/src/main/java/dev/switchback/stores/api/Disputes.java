@@ -1,0 +1,32 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end's part in deciding on records whose versions cannot say which store is right. One store gives way and the other
+ * prevails, after which the versions can. Each call that names a readmit fails once that is over.
+ */
+public interface Disputes {
+    /** The keys in ({@code from}, {@code upto}]. A null bound is infinite. */
+    record Span(@Nullable List<String> from, @Nullable List<String> upto) {}
+
+    /** The last one that the store has taken in, or 0. */
+    int amendment();
+
+    /** In the new store: where the link's copy has passed. */
+    List<Span> copied();
+
+    /** Saves its rows of these records, and returns their keys. It leaves out those with values that an amendment has yet to carry. */
+    List<List<String>> giveWay(Epoch readmit, List<List<String>> keys);
+
+    /** Gives its records a version of the readmit's epoch, unless they have one. */
+    void prevail(Epoch readmit, List<List<String>> keys);
+
+    /** In the new store: the records that it wrote before that detach, and that the old store is not known to have taken. */
+    List<List<String>> abandoned(Epoch detach);
+
+    /** For once those records have been replaced. */
+    void forgetAbandoned(Epoch readmit, Epoch detach);
+}

@@ -1,0 +1,80 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Disputes;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Runs the statements of move_disputes.sql. */
+record PostgresDisputes(LinkCalls calls) implements Disputes {
+    private static final String STATEMENTS = "move/move_disputes#";
+
+    @Override
+    public int amendment() {
+        try (Session session = calls.session()) {
+            return Stamp.read(session, calls.site().names()).amendment();
+        }
+    }
+
+    @Override
+    public List<Span> copied() {
+        try (Session session = calls.session()) {
+            return session.records(scope(session).render(STATEMENTS + "copied"), Span.class);
+        }
+    }
+
+    @Override
+    public List<List<String>> giveWay(Epoch readmit, List<List<String>> keys) {
+        return during(readmit, (session, scope) -> {
+            List<List<String>> given = session.hasRelation(calls.site().names().code() + ".owed")
+                    ? session.query(scope.render(STATEMENTS + "not_owed"), Parcels::key, parameter(keys))
+                    : keys;
+            session.texts(scope.render(STATEMENTS + "save"), parameter(given));
+            return given;
+        });
+    }
+
+    @Override
+    public void prevail(Epoch readmit, List<List<String>> keys) {
+        during(readmit, (session, scope) -> session.texts(scope.render(STATEMENTS + "prevail"), parameter(keys)));
+    }
+
+    @Override
+    public List<List<String>> abandoned(Epoch detach) {
+        try (Session session = calls.session()) {
+            return session.query(scope(session).render(STATEMENTS + "abandoned"), Parcels::key, detach.value());
+        }
+    }
+
+    @Override
+    public void forgetAbandoned(Epoch readmit, Epoch detach) {
+        during(
+                readmit,
+                (session, scope) -> session.texts(scope.render(STATEMENTS + "forget_abandoned"), detach.value()));
+    }
+
+    private <T> T during(Epoch readmit, BiFunction<Session, Scope, T> work) {
+        try (Session session = calls.session()) {
+            Scope scope = scope(session).with("epoch", readmit.value());
+            session.begin("").execute(scope.render(STATEMENTS + "enter"));
+            T result = work.apply(session, scope);
+            session.commit("");
+            return result;
+        }
+    }
+
+    private Scope scope(Session session) {
+        return Keys.installed(session, calls.site().names(), calls.site().slicing())
+                .scope()
+                .with("link", calls.link());
+    }
+
+    private static Object[] parameter(List<List<String>> keys) {
+        return Parcels.parameters(Parcels.parts(keys));
+    }
+}
