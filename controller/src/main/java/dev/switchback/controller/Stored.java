@@ -18,7 +18,8 @@ final class Stored {
      * What a controller that knows only format 5 would misread. All else is stored as format 5, because that controller
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
-    private static final Pattern OF_FORMAT_6 = Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d");
+    private static final Pattern OF_FORMAT_6 =
+            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true");
 
     private Stored() {}
 

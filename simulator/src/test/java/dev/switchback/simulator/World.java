@@ -117,11 +117,11 @@ final class World {
         return (!awkward ? "v" : run.chance(0.1) ? Items.ONLY_OLD : Items.ONLY_NEW) + ++values;
     }
 
-    /** The new layout of the move that both stores are mirroring, or null. */
+    /** Names the move that both stores are mirroring by the epoch at which it was last attached. Null if there is none. */
     LayoutId mirroredMove() {
         Dataset dataset = control.dataset();
         return dataset.moving() && dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                ? dataset.running().layoutId()
+                ? LayoutId.addedAt(dataset.reportsCountFrom())
                 : null;
     }
 

@@ -355,6 +355,10 @@ public final class LinkWork implements Workplace {
 
     @Override
     public Optional<Blocker> trouble() {
+        if (detached) {
+            // A last drain may never end, and nobody waits for it.
+            return Optional.empty();
+        }
         Optional<Blocker> ofNew = vitals.loss().map(this::mirrorUnavailable);
         return ends.next().courier().trouble().map(LinkWork::oldStoreRefuses).or(() -> ofNew);
     }

@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -70,10 +71,14 @@ public record Changes(Session session, Names names) {
                 : List.of();
     }
 
-    /** The definitions of {@link Found#rules}. */
+    /** Those that any of the tables has gained, whether or not the other layout must be given them. */
     public List<Redefined> gainedRules() {
         return Facts.areKept(session, names)
-                ? session.records(names.scope().render("shard/changes#gained_rules"), Redefined.class)
+                ? session.records(
+                        names.scope()
+                                .with("rules", new Scope().render("codegen/facts#rules"))
+                                .render("shard/changes#gained_rules"),
+                        Redefined.class)
                 : List.of();
     }
 

@@ -24,6 +24,7 @@ import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,9 @@ final class AlterationSurvey {
     private final Set<String> changes = new LinkedHashSet<>();
     private final List<CarriedRule> carried = new ArrayList<>();
 
-    /** The old tables that the new layout has as they are. */
+    private final Set<String> oldTables = new HashSet<>();
+
+    /** Those that the new layout has as they are. */
     private final Map<String, KeptTable> kept = new HashMap<>();
 
     /** Within one store, each replaced table and the one that replaces it, both ways round. */
@@ -135,6 +138,7 @@ final class AlterationSurvey {
                 refusals);
         if (move == null) {
             shards.getFirst().gainedRules().stream()
+                    .filter(rule -> oldTables.contains(rule.holder()))
                     .filter(rule -> shards.stream()
                             .allMatch(shard -> shard.gainedRules().contains(rule)))
                     .forEach(redefined::keep);
@@ -204,8 +208,9 @@ final class AlterationSurvey {
 
     private Installed findTables(Session session) {
         for (TableSpec spec : request.old().tables()) {
+            Table table = Table.require(session, spec.name());
+            oldTables.add(table.name());
             if (request.plan().keeps(spec)) {
-                Table table = Table.require(session, spec.name());
                 kept.put(
                         table.name(),
                         new KeptTable(

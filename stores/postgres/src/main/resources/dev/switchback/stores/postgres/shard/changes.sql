@@ -56,10 +56,9 @@ LATERAL (SELECT earlier <@ later AND count(DISTINCT xmin::text) = 1
 ORDER BY holder, kind, name
 
 -- name: gained_rules
-SELECT r.holder, r.kind, r.name, r.root, r.was, r.now, r.make, r.unmake, r.unsettled,
+SELECT holder, kind, name, root, was, now, make, unmake, unsettled,
        false AS added_and_renamed, false AS empty_partition
-FROM ${code}.redefined r JOIN ${code}.added_rules a ON (a.relation, a.kind, a.name) = (r.holder, r.kind, r.name)
-ORDER BY 1, 2, 3
+FROM ${code}.redefined WHERE was IS NULL AND NOT with_holder AND kind IN (${rules}) ORDER BY 1, 2, 3
 
 -- name: alter_the_mapping
 -- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
