@@ -13,6 +13,7 @@
     <module>core</module>
     <module>node</module>
     <module>controller</module>
+    <module>pgwire</module>
     <module>router</module>
     <module>client</module>
     <module>stores/api</module>
