@@ -8,12 +8,23 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>switchback-router</artifactId>
-  <description>The record API</description>
+  <description>The record API and the SQL port</description>
   <dependencies>
     <dependency>
       <groupId>dev.switchback</groupId>
       <artifactId>switchback-node</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchback</groupId>
+      <artifactId>switchback-pgwire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchback</groupId>
+      <artifactId>switchback-fleet</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -7,6 +7,7 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.router.RouterNode;
+import dev.switchback.router.sql.SqlPort;
 import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
 import java.io.IOException;
@@ -177,7 +178,8 @@ final class NodeVerbs {
             }
             URI address = root().nodeUrl(sqlListen);
             TlsOptions.requireFit(this, config.tls(), "--sql-listen", address);
-            return RouterNode.start(config, new InetSocketAddress(address.getHost(), address.getPort()));
+            return RouterNode.start(
+                    config, new SqlPort.Options(new InetSocketAddress(address.getHost(), address.getPort()), Map.of()));
         }
     }
 

@@ -45,13 +45,16 @@ public final class ClientLogin extends ByteToMessageDecoder {
 
     private final Host host;
     private final @Nullable SslContext tls;
+    private final Runnable over;
     private @Nullable Map<String, String> startup;
     private @Nullable ScramVerifier scram;
     private String knownPassword = "";
     private boolean askedForGss;
     private boolean expectsNothing;
 
-    public ClientLogin(Host host, @Nullable SslContext tls) {
+    /** @param over runs once the connection has been admitted, or has closed */
+    public ClientLogin(Host host, @Nullable SslContext tls, Runnable over) {
+        this.over = over;
         this.host = host;
         this.tls = tls;
     }
@@ -80,7 +83,8 @@ public final class ClientLogin extends ByteToMessageDecoder {
         }
         int length = in.getInt(in.readerIndex() + typeBytes);
         if (length < Integer.BYTES || length > LONGEST_BYTES) {
-            throw WireException.malformed("this port speaks PostgreSQL's protocol, and that is no message of its login");
+            throw WireException.malformed(
+                    "this port speaks PostgreSQL's protocol, and that is no message of its login");
         }
         if (in.readableBytes() >= typeBytes + length) {
             take.accept(in.skipBytes(typeBytes + Integer.BYTES).readSlice(length - Integer.BYTES));
@@ -194,11 +198,15 @@ public final class ClientLogin extends ByteToMessageDecoder {
     }
 
     private void admit(ChannelHandlerContext context, Credentials credentials) {
-        if (credentials.password().isEmpty()) {
-            throw new WireException(wrongPassword(credentials));
+        try {
+            if (credentials.password().isEmpty()) {
+                throw new WireException(wrongPassword(credentials));
+            }
+            host.admit(context.channel(), credentials);
+            context.pipeline().remove(this);
+        } catch (WireException refused) {
+            refuse(context, refused.diagnostic());
         }
-        host.admit(context.channel(), credentials);
-        context.pipeline().remove(this);
     }
 
     private static Diagnostic wrongPassword(Credentials credentials) {
@@ -222,6 +230,11 @@ public final class ClientLogin extends ByteToMessageDecoder {
         ByteBuf out = context.alloc().buffer();
         why.asFatal().writeTo(out, Backend.ERROR);
         var _ = context.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        over.run();
     }
 
     /** A failed handshake or a reset, which only the peer can mend. */

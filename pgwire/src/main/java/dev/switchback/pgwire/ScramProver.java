@@ -37,7 +37,8 @@ final class ScramProver {
                     byte[] key = ScramFunctions.clientKey(MECHANISM, salted);
                     byte[] proof = ScramFunctions.clientProof(
                             key,
-                            ScramFunctions.clientSignature(MECHANISM, ScramFunctions.storedKey(MECHANISM, key), signed));
+                            ScramFunctions.clientSignature(
+                                    MECHANISM, ScramFunctions.storedKey(MECHANISM, key), signed));
                     expectedSignature = ScramFunctions.serverSignature(
                             MECHANISM, ScramFunctions.serverKey(MECHANISM, salted), signed);
                     return new ClientFinalMessage(first.getGs2Header(), null, asked.getNonce(), proof)

@@ -56,7 +56,8 @@ final class ScramVerifier {
         if (binds != mechanism.equals(BOUND) || (parts.group(2).equals("y") && channelBinding != null)) {
             throw WireException.malformed("SCRAM channel binding negotiation error");
         }
-        String header = parts.group(1) + (binds && channelBinding != null ? new String(channelBinding, ISO_8859_1) : "");
+        String header =
+                parts.group(1) + (binds && channelBinding != null ? new String(channelBinding, ISO_8859_1) : "");
         String nonce = parts.group(4) + ScramFunctions.nonce(24, SaltedPasswords.RANDOM);
         String challenge = "r=" + nonce + ",s=" + salt + ",i=" + ITERATIONS;
         expectedWithoutProof = "c=" + Base64.getEncoder().encodeToString(header.getBytes(ISO_8859_1)) + ",r=" + nonce;

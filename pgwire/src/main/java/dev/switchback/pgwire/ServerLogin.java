@@ -73,7 +73,8 @@ public final class ServerLogin extends ChannelInboundHandlerAdapter {
             switch (part.type()) {
                 case Backend.AUTHENTICATION -> authenticate(context, Wire.readInt(body), body);
                 case Backend.PARAMETER_STATUS -> parameters.put(Wire.readText(body), Wire.readText(body));
-                case Backend.KEY_DATA -> cancelKey = Wire.require(body, Long.BYTES).readLong();
+                case Backend.KEY_DATA ->
+                    cancelKey = Wire.require(body, Long.BYTES).readLong();
                 case Backend.ERROR -> throw new WireException(Diagnostic.read(body));
                 case Backend.READY -> finish(context);
                 default -> {}

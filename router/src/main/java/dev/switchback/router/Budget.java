@@ -46,12 +46,12 @@ final class Budget {
     }
 
     /** With all their room taken, connections halve what may wait for shards, and leave a write's reply no headroom. */
-    void addConnection(int bytes) {
+    void addConnection(long bytes) {
         connectionBytes.addAndGet(bytes);
         forwarded.take(this, partOfCapacity(bytes) / 2);
     }
 
-    void removeConnection(int bytes) {
+    void removeConnection(long bytes) {
         connectionBytes.addAndGet(-bytes);
         forwarded.giveBack(this, partOfCapacity(bytes) / 2);
     }
@@ -77,7 +77,7 @@ final class Budget {
         return new ProblemException(NO_ROOM);
     }
 
-    private static boolean addWithin(AtomicLong counter, long bytes, long ceiling) {
+    static boolean addWithin(AtomicLong counter, long bytes, long ceiling) {
         if (counter.addAndGet(bytes) > ceiling) {
             counter.addAndGet(-bytes);
             return false;

@@ -6,9 +6,10 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.router.port.RoutedDatabases;
+import dev.switchback.router.sql.SqlPort;
 import io.micrometer.core.instrument.Gauge;
 import io.vertx.core.http.HttpServerRequest;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -24,22 +25,24 @@ public final class RouterNode implements AutoCloseable {
     private final NodeServer server;
     private final Roll roll;
     private final Budget budget;
-    private final Duration drainPatience;
+    private final @Nullable SqlPort port;
+    private final Limits limits;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RouterNode(NodeServer server, Roll roll, Budget budget, Duration drainPatience) {
+    private RouterNode(NodeServer server, Roll roll, Budget budget, @Nullable SqlPort port, Limits limits) {
         this.server = server;
         this.roll = roll;
         this.budget = budget;
-        this.drainPatience = drainPatience;
+        this.port = port;
+        this.limits = limits;
     }
 
-    /** @param sqlListen where it takes PostgreSQL connections, if it does */
-    public static RouterNode start(NodeConfig config, @Nullable InetSocketAddress sqlListen) {
-        return start(config, sqlListen, Limits.DEFAULT);
+    /** @param sql where it takes PostgreSQL connections, if it does */
+    public static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql) {
+        return start(config, sql, Limits.DEFAULT);
     }
 
-    static RouterNode start(NodeConfig config, @Nullable InetSocketAddress sqlListen, Limits limits) {
+    static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql, Limits limits) {
         Routes routes = new Routes();
         Roll roll = new Roll(config, routes);
         Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());
@@ -49,6 +52,7 @@ public final class RouterNode implements AutoCloseable {
         Gauge.builder("switchback.router.connection.bytes", budget::connectionBytes)
                 .register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
+        SqlPort port = null;
         boolean listening = false;
         try {
             server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
@@ -66,6 +70,13 @@ public final class RouterNode implements AutoCloseable {
                     api.handle(request);
                 };
             });
+            if (sql != null) {
+                SessionRoom room = new SessionRoom(budget, limits.connectionBytes());
+                Gauge.builder("switchback.router.sql.bytes", room::usedBytes).register(server.metrics());
+                RoutedDatabases databases =
+                        new RoutedDatabases(new PortCluster(server, config, routes, limits), System.getenv());
+                port = SqlPort.start(sql, config.tls(), databases, room, server.metrics());
+            }
             listening = true;
         } finally {
             if (!listening) {
@@ -74,7 +85,7 @@ public final class RouterNode implements AutoCloseable {
         }
         roll.start();
         DataReply.warmUp();
-        return new RouterNode(server, roll, budget, limits.longestRequest());
+        return new RouterNode(server, roll, budget, port, limits);
     }
 
     /** By the table that the router holds, so no controller has to be up. */
@@ -90,7 +101,7 @@ public final class RouterNode implements AutoCloseable {
         }
     }
 
-    /** Refuses new requests, lets those in flight end, stops listening, and only then leaves the roll. */
+    /** Refuses new requests, lets those in flight and open transactions end, stops listening, and only then leaves the roll. */
     @Override
     public void close() {
         if (closed.getAndSet(true)) {
@@ -99,7 +110,10 @@ public final class RouterNode implements AutoCloseable {
         roll.stopServing();
         try {
             try (server) {
-                long deadline = System.nanoTime() + drainPatience.toNanos();
+                long deadline = System.nanoTime() + limits.longestRequest().toNanos();
+                if (port != null) {
+                    port.close(limits.clientTimeout());
+                }
                 while (budget.usedBytes() > 0 && System.nanoTime() - deadline < 0) {
                     Thread.sleep(DRAIN_POLL);
                 }

@@ -17,6 +17,7 @@ final class RoutedEntry implements Entry {
     private final String unsettledSql;
     private final String beforeCommitSql;
     private final String sealSql;
+    private final String pass;
 
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
@@ -33,7 +34,8 @@ final class RoutedEntry implements Entry {
         this.unsettledSql =
                 calls.unsettled(mirrored.stream().map(Admission.LinkState::link).toList());
         this.beforeCommitSql = calls.beforeCommit();
-        this.sealSql = calls.seal(admission.gaps(), pass);
+        this.sealSql = calls.seal(admission.gaps());
+        this.pass = pass;
     }
 
     @Override
@@ -96,6 +98,11 @@ final class RoutedEntry implements Entry {
     @Override
     public String sealSql() {
         return sealSql;
+    }
+
+    @Override
+    public String sealPass() {
+        return pass;
     }
 
     @Override

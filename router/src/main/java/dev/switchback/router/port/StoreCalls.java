@@ -18,8 +18,8 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("before_commit()");
     }
 
-    String seal(long gaps, String pass) {
-        return "SELECT * FROM " + function("seal(" + gaps + ", '" + pass + "')");
+    String seal(long gaps) {
+        return "SELECT * FROM " + function("seal(" + gaps + ", $1)");
     }
 
     String unseal() {

@@ -62,6 +62,9 @@ public interface Entry {
     /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */
     String sealSql();
 
+    /** That statement's one parameter. It is a secret, and a client can read the text of its session's statements. */
+    String sealPass();
+
     /** Null if the transaction has nothing to land, and may simply commit. */
     @Nullable
     Sealed sealed(List<byte @Nullable []> row);

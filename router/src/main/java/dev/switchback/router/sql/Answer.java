@@ -1,0 +1,89 @@
+package dev.switchback.router.sql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.switchback.pgwire.Diagnostic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one of the port's own statements gave. It has neither a tag nor a failure if an earlier error had it skipped. */
+final class Answer {
+    private final List<List<byte @Nullable []>> rows = new ArrayList<>(1);
+    private @Nullable String tag;
+    private @Nullable Diagnostic failure;
+    private @Nullable Consumer<Diagnostic> onFailure;
+    private @Nullable Consumer<Diagnostic> onNotice;
+
+    /** Is told at once, before anything that follows the statement is answered. */
+    Answer onFailure(Consumer<Diagnostic> listener) {
+        onFailure = listener;
+        return this;
+    }
+
+    /** Without this its notices are dropped. */
+    Answer onNotice(Consumer<Diagnostic> listener) {
+        onNotice = listener;
+        return this;
+    }
+
+    void addRow(List<byte @Nullable []> row) {
+        rows.add(row);
+    }
+
+    void complete(String commandTag) {
+        tag = commandTag;
+    }
+
+    void notice(Diagnostic notice) {
+        if (onNotice != null) {
+            onNotice.accept(notice);
+        }
+    }
+
+    void fail(Diagnostic error) {
+        failure = error;
+        if (onFailure != null) {
+            onFailure.accept(error);
+        }
+    }
+
+    boolean succeeded() {
+        return tag != null;
+    }
+
+    @Nullable
+    String tag() {
+        return tag;
+    }
+
+    @Nullable
+    Diagnostic failure() {
+        return failure;
+    }
+
+    List<List<byte @Nullable []>> rows() {
+        return rows;
+    }
+
+    /** In the session's encoding, as all text on the wire is. */
+    List<List<@Nullable String>> textRows() {
+        List<List<@Nullable String>> texts = new ArrayList<>();
+        for (List<byte @Nullable []> row : rows) {
+            List<@Nullable String> text = new ArrayList<>();
+            row.forEach(value -> text.add(value == null ? null : new String(value, ISO_8859_1)));
+            texts.add(text);
+        }
+        return texts;
+    }
+
+    /** Its first value, or nothing. */
+    String text() {
+        return rows.isEmpty() || !(textRows().getFirst().getFirst() instanceof String first) ? "" : first;
+    }
+
+    boolean isFalse() {
+        return text().equals("\0");
+    }
+}

@@ -1,0 +1,409 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Frontend;
+import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.pgwire.Wire;
+import dev.switchback.pgwire.WireException;
+import dev.switchback.router.sql.Statement.Kind;
+import dev.switchback.router.sql.Transaction.Stage;
+import io.netty.buffer.ByteBuf;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a client's messages and passes on the server's replies, one request at a time: a simple query, or all up to a Sync. */
+final class Conversation implements Transactions.Host {
+    private final Seat seat;
+    private final Inbox inbox;
+    private final Replies replies;
+    private final Prepared prepared;
+    private final Carried carried;
+    private final TypeNumbers types;
+    private final SqlMetrics metrics;
+    private final Transactions transactions;
+    private final BooleanSupplier clientHasRoom;
+    private final Consumer<@Nullable Diagnostic> close;
+
+    private boolean paused = true;
+    private boolean closed;
+    private boolean midRequest;
+    /** The client may be waiting for replies, though its request has not ended. */
+    private boolean eager;
+
+    private boolean hasNotice;
+    private boolean copying;
+    private boolean forwardsRest;
+    private boolean midResult;
+
+    Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
+        this.seat = parts.seat();
+        this.inbox = parts.inbox();
+        this.replies = parts.replies();
+        this.prepared = parts.prepared();
+        this.carried = parts.carried();
+        this.types = parts.types();
+        this.metrics = parts.metrics();
+        this.transactions = new Transactions(loop, parts, this);
+        this.clientHasRoom = clientHasRoom;
+        this.close = close;
+    }
+
+    Transactions transactions() {
+        return transactions;
+    }
+
+    /** Whether the client has been told that it may send, and has sent nothing since. */
+    boolean isBetweenRequests() {
+        return !midRequest;
+    }
+
+    @Override
+    public void pause() {
+        paused = true;
+    }
+
+    @Override
+    public void resume() {
+        paused = false;
+    }
+
+    @Override
+    public void close(Diagnostic why) {
+        close.accept(why);
+    }
+
+    void stop() {
+        closed = true;
+        transactions.close();
+    }
+
+    /** Goes on until it has to wait for one of its peers. */
+    void advance() {
+        while (!closed && takeNext()) {}
+        Transaction transaction = transactions.current();
+        if (transaction != null) {
+            transaction.clearance.askAhead();
+        } else if (!midRequest) {
+            replies.sendNotifications();
+        }
+        if (!closed && (eager || hasNotice || replies.isFull())) {
+            show();
+        }
+    }
+
+    /** Sends replies before their request has ended. */
+    private void show() {
+        Transaction transaction = transactions.current();
+        if (transaction == null || transaction.clearance.isClear()) {
+            // A notice alone is not worth the chance to run the transaction again.
+            if (eager || replies.isFull() || !replies.holdsResult() || !replies.canRewind()) {
+                replies.send(eager);
+                hasNotice = false;
+            }
+        } else if (transaction.clearance.refusal() instanceof Diagnostic refusal && (eager || replies.isFull())) {
+            close(transaction.stage == Stage.OPEN ? refusal : Errors.unknownOutcome(refusal.message()));
+        } else if (eager || replies.isFull()) {
+            transaction.clearance.ask();
+            if (transaction.clearance.isClear()) {
+                show();
+            }
+        }
+    }
+
+    private boolean takeNext() {
+        Upstream server = seat.server();
+        if (server != null && !server.hasRoom()) {
+            return false;
+        }
+        if (inbox.isMidMessage()) {
+            Part part = inbox.nextPart();
+            if (part != null && forwardsRest && server != null) {
+                server.forwardRest(part);
+            }
+            return part != null;
+        }
+        if (copying && server != null) {
+            return takeCopyData(server);
+        }
+        if (replies.isFull()) {
+            show();
+        }
+        Message message = paused || closed || replies.isFull() || !clientHasRoom.getAsBoolean() ? null : inbox.next();
+        if (message != null) {
+            midRequest = true;
+            take(message);
+        }
+        return message != null;
+    }
+
+    private boolean takeCopyData(Upstream server) {
+        Message message = inbox.nextFromClient();
+        if (message == null) {
+            return false;
+        }
+        switch (message.type()) {
+            case Frontend.COPY_DATA -> sendAsItIs(message, server);
+            case Frontend.COPY_DONE, Frontend.COPY_FAIL -> {
+                sendAsItIs(message, server);
+                server.hurry();
+                copying = eager = false;
+            }
+            // A server ignores these too.
+            case Frontend.FLUSH, Frontend.SYNC -> {}
+            case Frontend.TERMINATE -> close.accept(null);
+            default -> throw WireException.malformed("unexpected message type " + message.type() + " during COPY");
+        }
+        return true;
+    }
+
+    private void sendAsItIs(Message message, Upstream server) {
+        accept(message, true);
+        server.forward(message.bytes(), message.isWhole(), null);
+    }
+
+    private void accept(Message message, boolean isForwarded) {
+        inbox.accept(message);
+        forwardsRest = isForwarded;
+        if (!inbox.hasReplay()) {
+            prepared.endReplay();
+        }
+        if (message.type() == Frontend.FUNCTION_CALL) {
+            inbox.endQueryNext();
+        }
+    }
+
+    private void take(Message message) {
+        char type = message.type();
+        if (type == Frontend.TERMINATE) {
+            close.accept(null);
+        } else if (waitsAtGate(message)) {
+            inbox.giveBack(message);
+        } else if (type == Frontend.SYNC) {
+            accept(message, false);
+            pause();
+            eager = false;
+            transactions.endRequest(message == Message.END_OF_QUERY, this::ready);
+        } else if (replies.hasFailed() || "dcf".indexOf(type) >= 0) {
+            accept(message, false);
+        } else if (type == Frontend.FLUSH) {
+            accept(message, false);
+            eager = true;
+            if (transactions.current() instanceof Transaction transaction) {
+                transaction.server.hurry();
+            }
+        } else {
+            serve(message, prepared.statementOf(message));
+        }
+    }
+
+    /** What is too large to keep cannot be sent again, so it is not sent before the gate has been passed. */
+    private boolean waitsAtGate(Message message) {
+        Transaction transaction = transactions.current();
+        if (transaction == null || transaction.stage != Stage.OPEN || !inbox.hasReplay() || inbox.fitsReplay(message)) {
+            return false;
+        }
+        pause();
+        transaction.server.whenQuiet(() -> {
+            transactions.endReplay();
+            resume();
+        });
+        return true;
+    }
+
+    private void serve(Message message, Statement statement) {
+        boolean runs = runs(message);
+        boolean ends = statement.kind() == Kind.COMMIT || statement.kind() == Kind.ROLLBACK;
+        Upstream server = seat.server();
+        Entry entry = transactions.current() instanceof Transaction open ? open.entry : seat.entry();
+        if (message.type() == Frontend.CLOSE && transactions.current() == null) {
+            closeUnopened(message, statement, server);
+        } else if (transactions.block().hasFailed() && !ends) {
+            accept(message, false);
+            report(Errors.IN_FAILED_BLOCK);
+        } else if (statement.kind().isControl() || (runs && prepared.dropsUnsent(statement))) {
+            accept(message, false);
+            standIn(message, statement);
+        } else if (server == null || entry == null) {
+            inbox.giveBack(message);
+            findStore();
+        } else {
+            Transaction transaction = transactions.openFor(statement.kind(), server, entry);
+            if (waitsAtGate(message)) {
+                inbox.giveBack(message);
+                return;
+            }
+            accept(message, true);
+            prepared.forward(message, statement, server);
+            if (runs) {
+                sent(message, statement, transaction);
+            }
+        }
+    }
+
+    private static boolean runs(Message message) {
+        char type = message.type();
+        return type == Frontend.QUERY || type == Frontend.EXECUTE || type == Frontend.FUNCTION_CALL;
+    }
+
+    private void findStore() {
+        pause();
+        long began = System.nanoTime();
+        seat.find(
+                false,
+                () -> {
+                    metrics.recordWait(System.nanoTime() - began);
+                    resume();
+                },
+                why -> {
+                    transactions.refuse(why);
+                    resume();
+                });
+    }
+
+    /** A Close needs no transaction, and no store that is open. */
+    private void closeUnopened(Message message, Statement statement, @Nullable Upstream server) {
+        ByteBuf body = message.body();
+        if (server != null && Wire.readType(body) == Frontend.STATEMENT) {
+            server.closeStatement(Wire.readText(body));
+        }
+        prepared.note(message, statement, false);
+        answerEmpty(Backend.CLOSE_COMPLETE);
+    }
+
+    /** Answers for a statement that no server is given. */
+    private void standIn(Message message, Statement statement) {
+        Runnable undo = prepared.note(message, statement, false);
+        switch (message.type()) {
+            case Frontend.PARSE -> inTurn(() -> answerEmpty(Backend.PARSE_COMPLETE), undo);
+            case Frontend.BIND -> inTurn(() -> answerEmpty(Backend.BIND_COMPLETE), undo);
+            case Frontend.DESCRIBE -> inTurn(() -> describeNothing(message), undo);
+            default -> {
+                switch (statement.kind()) {
+                    case BEGIN -> transactions.begin(statement);
+                    case COMMIT, ROLLBACK -> transactions.end(statement.kind() == Kind.COMMIT);
+                    case DEALLOCATE -> inTurn(() -> replies.complete("DEALLOCATE"), undo);
+                    default -> transactions.refuse(Errors.UNSUPPORTED_ENDING);
+                }
+            }
+        }
+    }
+
+    private void inTurn(Runnable answer, @Nullable Runnable undo) {
+        if (transactions.current() instanceof Transaction transaction) {
+            transaction.server.inTurn(answer, undo);
+        } else {
+            answer.run();
+        }
+    }
+
+    private void describeNothing(Message describe) {
+        if (Wire.readType(describe.body()) == Frontend.STATEMENT) {
+            replies.add(Backend.PARAMETER_DESCRIPTION, Backend::noParameters);
+        }
+        answerEmpty(Backend.NO_DATA);
+    }
+
+    private void answerEmpty(char type) {
+        replies.add(type, out -> Wire.writeEmpty(out, type));
+    }
+
+    private void sent(Message message, Statement statement, Transaction transaction) {
+        Kind kind = statement.kind();
+        Upstream server = transaction.server;
+        transaction.hasRun |= kind != Kind.BARE;
+        transaction.showsRows |= kind == Kind.READ;
+        transaction.mayHaveWritten |= kind != Kind.READ && kind != Kind.BARE;
+        transaction.changesSession |= carried.isChangedBy(statement);
+        if (kind != Kind.BARE) {
+            transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);
+        }
+        if (transaction.stage == Stage.BARE) {
+            transactions.endBare(transaction, this::resume);
+        } else if (message.type() == Frontend.QUERY && (kind == Kind.COPY || inbox.hasMorePieces())) {
+            // An error in a simple query skips nothing that was sent behind it.
+            pause();
+            server.whenQuiet(this::resume);
+        } else if (kind == Kind.COPY) {
+            pause();
+            server.hurry();
+            server.inTurn(this::resume, this::resume);
+        }
+    }
+
+    void replied(Part reply) {
+        Transaction transaction = transactions.current();
+        switch (reply.type()) {
+            case Backend.NOTICE -> {
+                if (transaction != null && transaction.take(Diagnostic.read(reply.body()))) {
+                    return;
+                }
+                hasNotice = true;
+            }
+            case Backend.ROW_DESCRIPTION, Backend.PARAMETER_DESCRIPTION -> types.toClient(reply.type(), reply.body());
+            case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
+                if (!midResult && transaction != null) {
+                    transaction.clearance.noteResult();
+                }
+                midResult = true;
+            }
+            case Backend.COMMAND_COMPLETE, Backend.PORTAL_SUSPENDED -> completed(reply, transaction);
+            case Backend.COPY_IN -> copying = eager = true;
+            default -> {}
+        }
+        replies.add(reply);
+    }
+
+    private void completed(Part reply, @Nullable Transaction transaction) {
+        String tag = reply.type() == Backend.COMMAND_COMPLETE ? Wire.readText(reply.body()) : "";
+        if (tag.equals("DISCARD ALL")) {
+            carried.clues().noteAllDiscarded();
+        }
+        if (transaction != null && !midResult && transaction.hasRun) {
+            // That there is no row tells as much as a row does.
+            if (tag.equals("SELECT 0") || tag.equals("FETCH 0")) {
+                transaction.clearance.noteResult();
+            } else {
+                transaction.clearance.noteCount();
+            }
+        }
+        midResult = false;
+    }
+
+    /** An error of the client's statement. */
+    void failed(Diagnostic error) {
+        midResult = copying = false;
+        if (!transactions.takes(error)) {
+            if (transactions.current() instanceof Transaction transaction && transaction.hasRun) {
+                transaction.clearance.noteResult();
+            }
+            report(error);
+        }
+    }
+
+    @Override
+    public void report(Diagnostic error) {
+        if (error.is(Errors.NOT_AUTHORITY) || error.is(SqlState.SERIALIZATION_FAILURE)) {
+            seat.forgetEntry(false);
+        }
+        replies.fail(error);
+        // A server sends an error at once. If the request's end has come already, that will send it.
+        eager = !paused;
+    }
+
+    void ready() {
+        Upstream server = seat.server();
+        replies.ready(transactions.status(), server == null ? replies.toldParameters() : server.parameters());
+        transactions.noteRequestOver();
+        midRequest = midResult = eager = hasNotice = false;
+        if (!transactions.block().isOpen()) {
+            prepared.noteNoTransaction();
+        }
+        if (server != null && transactions.current() == null) {
+            carried.readIfChanged(server);
+        }
+        resume();
+    }
+}

@@ -1,0 +1,266 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Part;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the client has yet to be sent. Until it has seen a result of its transaction, that can be taken back and run again.
+ * Notices and descriptions are no results: as many of them as it has seen are then left out.
+ */
+final class Replies {
+    private static final int NONE = -1;
+
+    private final Channel client;
+    private final List<byte[]> notifications = new ArrayList<>(0);
+    private int notificationBytes;
+    private @Nullable ByteBuf held;
+    /** The last reply, if that is a CommandComplete. It stays back while its transaction may fail to commit. */
+    private byte @Nullable [] completion;
+
+    private Map<String, String> toldParameters = Map.of();
+    private boolean hasFailed;
+    private boolean midMessage;
+    private boolean sentPartOfMessage;
+
+    // Since the transaction began.
+    private int start;
+    private int firstResult = NONE;
+    private boolean sentResult = true;
+    private final Tally descriptions = new Tally();
+    private final Tally notices = new Tally();
+
+    private static final class Tally {
+        int added;
+        int sent;
+
+        boolean isNew() {
+            return ++added > sent;
+        }
+    }
+
+    Replies(Channel client) {
+        this.client = client;
+    }
+
+    /** Whether the request has had an error, so that the rest of it is skipped. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    boolean isFull() {
+        return held != null && held.readableBytes() > Buffers.FULL_BYTES;
+    }
+
+    long heldBytes() {
+        return notificationBytes + Buffers.unsentBytes(client, held);
+    }
+
+    boolean holdsResult() {
+        return firstResult != NONE;
+    }
+
+    boolean canRewind() {
+        return !sentResult;
+    }
+
+    /** @param again the transaction was rewound, and runs once more */
+    void beginTransaction(boolean again) {
+        releaseCompletion();
+        start = held == null ? 0 : held.writerIndex();
+        firstResult = NONE;
+        sentResult = false;
+        for (Tally tally : List.of(descriptions, notices)) {
+            tally.added = 0;
+            tally.sent = again ? tally.sent : 0;
+        }
+    }
+
+    void rewind() {
+        truncate(start);
+        hasFailed = false;
+    }
+
+    /** Takes back the transaction's results that have not been sent, and whatever came after them. */
+    void withdrawResults() {
+        if (firstResult != NONE) {
+            truncate(firstResult);
+            hasFailed = false;
+        }
+    }
+
+    private void truncate(int length) {
+        if (held != null) {
+            held.writerIndex(length);
+        }
+        completion = null;
+        firstResult = NONE;
+        midMessage = false;
+    }
+
+    void add(Part reply) {
+        if (reply.type() == Backend.NOTIFICATION) {
+            // It is no part of any transaction, so it must not be taken back with one.
+            notifications.add(ByteBufUtil.getBytes(reply.bytes()));
+            notificationBytes += notifications.getLast().length;
+        } else if (!reply.isFirst()) {
+            held().writeBytes(reply.bytes());
+        } else if (admit(reply.type())) {
+            if (reply.type() == Backend.COMMAND_COMPLETE) {
+                completion = ByteBufUtil.getBytes(reply.bytes());
+            } else {
+                held().writeBytes(reply.bytes());
+            }
+        }
+        midMessage = !reply.isLast();
+    }
+
+    /** A reply of the port's own making. */
+    void add(char type, Consumer<ByteBuf> message) {
+        if (admit(type)) {
+            message.accept(held());
+        }
+    }
+
+    void complete(String tag) {
+        add(Backend.COMMAND_COMPLETE, out -> Backend.commandComplete(out, tag));
+    }
+
+    void notice(Diagnostic notice) {
+        add(Backend.NOTICE, out -> notice.writeTo(out, Backend.NOTICE));
+    }
+
+    /** A server commits a simple query before it completes the last statement. */
+    void noticeBeforeCompletion(Diagnostic notice) {
+        notice.writeTo(held(), Backend.NOTICE);
+    }
+
+    void withdrawCompletion() {
+        completion = null;
+    }
+
+    /** A request has one error at most. */
+    void fail(Diagnostic error) {
+        if (!hasFailed) {
+            add(Backend.ERROR, out -> error.writeTo(out, Backend.ERROR));
+            hasFailed = true;
+        }
+    }
+
+    private boolean admit(char type) {
+        releaseCompletion();
+        switch (type) {
+            case Backend.NOTICE -> {
+                return notices.isNew();
+            }
+            case Backend.PARSE_COMPLETE,
+                    Backend.BIND_COMPLETE,
+                    Backend.CLOSE_COMPLETE,
+                    Backend.PARAMETER_DESCRIPTION,
+                    Backend.ROW_DESCRIPTION,
+                    Backend.NO_DATA -> {
+                return descriptions.isNew();
+            }
+            default -> {
+                firstResult = firstResult == NONE ? held().writerIndex() : firstResult;
+                return true;
+            }
+        }
+    }
+
+    private void releaseCompletion() {
+        if (completion != null) {
+            held().writeBytes(completion);
+            completion = null;
+        }
+    }
+
+    /** Ends a request, and sends all. */
+    void ready(char status, Map<String, String> parameters) {
+        releaseCompletion();
+        if (!parameters.equals(toldParameters)) {
+            parameters.forEach((name, value) -> {
+                if (!value.equals(toldParameters.get(name))) {
+                    Backend.parameterStatus(held(), name, value);
+                }
+            });
+        }
+        toldParameters = parameters;
+        releaseNotifications();
+        Backend.ready(held(), status);
+        hasFailed = false;
+        send(true);
+        sentResult = true;
+    }
+
+    Map<String, String> toldParameters() {
+        return toldParameters;
+    }
+
+    /** Between transactions. */
+    void sendNotifications() {
+        if (!notifications.isEmpty()) {
+            releaseCompletion();
+            releaseNotifications();
+            send(true);
+        }
+    }
+
+    private void releaseNotifications() {
+        notifications.forEach(held()::writeBytes);
+        notifications.clear();
+        notificationBytes = 0;
+    }
+
+    void send(boolean withCompletion) {
+        if (withCompletion) {
+            releaseCompletion();
+        }
+        if (held == null) {
+            return;
+        }
+        ByteBuf full = held;
+        held = null;
+        sentResult |= firstResult != NONE;
+        sentPartOfMessage = midMessage;
+        start = 0;
+        firstResult = completion == null ? NONE : 0;
+        descriptions.sent = Math.max(descriptions.sent, descriptions.added);
+        notices.sent = Math.max(notices.sent, notices.added);
+        var _ = client.writeAndFlush(full, client.voidPromise());
+    }
+
+    /** Drops what is held, since that may not have been cleared, and closes the connection. */
+    void close(@Nullable Diagnostic why) {
+        if (held != null) {
+            held.release();
+            held = null;
+        }
+        ByteBuf last = Unpooled.buffer();
+        if (why != null && !sentPartOfMessage) {
+            why.asFatal().writeTo(last, Backend.ERROR);
+        }
+        boolean isRead = client.isWritable();
+        var _ = client.writeAndFlush(last).addListener(ChannelFutureListener.CLOSE);
+        if (!isRead) {
+            var _ = client.close();
+        }
+    }
+
+    private ByteBuf held() {
+        if (held == null) {
+            held = Buffers.fresh(client);
+        }
+        return held;
+    }
+}

@@ -1,0 +1,265 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.router.sql.StoreSearch.Found;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's server connection, and its change to another: the handoff, as one session lives it. */
+final class Seat implements Upstream.Listener, StoreSearch.Host {
+    /** For the server that is being left, which may hang. */
+    private static final Duration LAST_READ_PATIENCE = Duration.ofSeconds(1);
+
+    interface Host extends Upstream.Listener {
+        /** The next statements go to a connection that has none of the earlier ones. */
+        void changedServer();
+
+        void close(Diagnostic why);
+    }
+
+    private record Waiter(Runnable found, Consumer<Diagnostic> notFound) {}
+
+    /** A connection that its server ended as it does when it shuts down, and also when someone terminates the session. */
+    private record Dismissal(Found from, Diagnostic lastWords) {}
+
+    private final Loop loop;
+    private final Database database;
+    private final StoreLogin login;
+    private final Carried carried;
+    private final TypeNumbers types;
+    private final Host host;
+
+    private @Nullable Found present;
+    private @Nullable Entry entry;
+    private @Nullable Waiter waiter;
+    private @Nullable StoreSearch search;
+    /** The next one, while the session's state is taken there. */
+    private @Nullable Found arriving;
+
+    private @Nullable Dismissal dismissal;
+    private @Nullable Future<?> lastRead;
+    private boolean hasReadLast;
+    private boolean doubted;
+
+    Seat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
+        this.loop = loop;
+        this.database = database;
+        this.login = login;
+        this.carried = carried;
+        this.types = types;
+        this.host = host;
+    }
+
+    @Nullable
+    Upstream server() {
+        return present == null ? null : present.server();
+    }
+
+    /** Null until the store has been entered. */
+    @Nullable
+    Entry entry() {
+        return entry;
+    }
+
+    /** @param doubt the store was entered and then found closed, so the other is worth trying first */
+    void forgetEntry(boolean doubt) {
+        entry = null;
+        doubted |= doubt;
+    }
+
+    boolean isSearching() {
+        return waiter != null;
+    }
+
+    /** Whether the routes lead somewhere else now. */
+    boolean isAstray() {
+        try {
+            return present != null
+                    && !database.destination().server().equals(present.store().server());
+        } catch (SqlRefusal leadsNowhere) {
+            return false;
+        }
+    }
+
+    boolean isAbandoned() {
+        return present != null && database.hasAbandoned(present.store()) && isAstray();
+    }
+
+    void find(boolean onlyLogsIn, Runnable then, Consumer<Diagnostic> otherwise) {
+        waiter = new Waiter(then, otherwise);
+        entry = null;
+        hasReadLast = false;
+        search(onlyLogsIn);
+    }
+
+    private void search(boolean onlyLogsIn) {
+        boolean doubt = doubted;
+        doubted = false;
+        StoreSearch begun = search = new StoreSearch(loop, database, login, this, this, onlyLogsIn);
+        begun.start(present, doubt);
+    }
+
+    void routesChanged() {
+        if (search != null) {
+            search.tryNext();
+        }
+    }
+
+    void cancelSearch() {
+        if (search != null) {
+            search.fail(Errors.CANCELED);
+        }
+    }
+
+    /** Reading the session's state beside the next login takes it out of the handoff's stall. */
+    @Override
+    public void mayLeave() {
+        Upstream server = server();
+        if (server == null || hasReadLast || lastRead != null) {
+            return;
+        }
+        Future<?> timer = lastRead = loop.after(LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
+        carried.readAll(server, () -> {
+            timer.cancel(false);
+            lastRead = null;
+            hasReadLast = true;
+            arrive();
+        });
+    }
+
+    @Override
+    public void found(Found found) {
+        search = null;
+        if (found.server() == server()) {
+            settleIn(found);
+            return;
+        }
+        arriving = found;
+        if (present == null || hasReadLast) {
+            arrive();
+        } else {
+            mayLeave();
+        }
+    }
+
+    private void arrive() {
+        Found next = arriving;
+        if (next == null) {
+            return;
+        }
+        if (present != null) {
+            present.server().drop();
+            present = null;
+        }
+        if (dismissal != null && isSameRun(dismissal.from(), next)) {
+            host.close(dismissal.lastWords());
+            return;
+        }
+        dismissal = null;
+        carried.restore(next.server(), failure -> {
+            if (failure == null) {
+                arriving = null;
+                host.changedServer();
+                settleIn(next);
+            } else {
+                host.close(failure);
+            }
+        });
+    }
+
+    private static boolean isSameRun(Found before, Found now) {
+        return before.store().server().equals(now.store().server())
+                && before.startedAt().equals(now.startedAt());
+    }
+
+    private void settleIn(Found found) {
+        present = found;
+        entry = found.entry();
+        types.arrive(found.store());
+        Waiter waiting = waiter;
+        waiter = null;
+        if (waiting != null) {
+            waiting.found().run();
+        }
+    }
+
+    @Override
+    public void notFound(Diagnostic why) {
+        search = null;
+        Waiter waiting = waiter;
+        waiter = null;
+        if (waiting != null) {
+            waiting.notFound().accept(why);
+        }
+    }
+
+    @Override
+    public void replied(Part reply) {
+        host.replied(reply);
+    }
+
+    @Override
+    public void failed(Diagnostic error) {
+        host.failed(error);
+    }
+
+    @Override
+    public void lost(Upstream server, Upstream.Loss loss) {
+        if (search != null) {
+            search.lost(server);
+        }
+        if (arriving != null && arriving.server() == server) {
+            arriving = null;
+            search(false);
+        } else if (present != null && present.server() == server) {
+            lostPresent(present, loss);
+        }
+    }
+
+    private void lostPresent(Found was, Upstream.Loss loss) {
+        present = null;
+        entry = null;
+        if (lastRead != null) {
+            lastRead.cancel(false);
+            lastRead = null;
+        }
+        if (loss.lastWords() instanceof Diagnostic said && said.is(SqlState.ADMIN_SHUTDOWN)) {
+            dismissal = new Dismissal(was, said);
+        }
+        if (isSearching()) {
+            arrive();
+        } else {
+            host.lost(was.server(), loss);
+        }
+    }
+
+    /** Sends what has been written to any of its connections. */
+    void flush() {
+        if (present != null) {
+            present.server().flush();
+        }
+        if (arriving != null) {
+            arriving.server().flush();
+        }
+    }
+
+    void close() {
+        waiter = null;
+        if (search != null) {
+            search.stop();
+        }
+        if (lastRead != null) {
+            lastRead.cancel(false);
+        }
+        for (Found each : new Found[] {present, arriving}) {
+            if (each != null) {
+                each.server().drop();
+            }
+        }
+        present = arriving = null;
+    }
+}

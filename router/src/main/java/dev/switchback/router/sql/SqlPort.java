@@ -1,0 +1,121 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.node.NodeTls;
+import dev.switchback.protocol.ProblemException;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A router's PostgreSQL port. */
+public final class SqlPort {
+    private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    private static final Duration DRAIN_POLL = Duration.ofMillis(5);
+    private static final Duration LAST_WORDS_PATIENCE = Duration.ofSeconds(1);
+
+    /** @param passwords of the roles that log in by SCRAM */
+    public record Options(InetSocketAddress listen, Map<String, String> passwords) {
+        /** The passwords must reach no log. */
+        @Override
+        public String toString() {
+            return listen.toString();
+        }
+    }
+
+    private final EventLoopGroup loops;
+    private final Channel listener;
+    private final Sessions sessions;
+
+    private SqlPort(EventLoopGroup loops, Channel listener, Sessions sessions) {
+        this.loops = loops;
+        this.listener = listener;
+        this.sessions = sessions;
+    }
+
+    public static SqlPort start(
+            Options options, @Nullable NodeTls tls, Databases databases, Room room, MeterRegistry registry) {
+        Sessions sessions = new Sessions(databases, options.passwords(), room, new SqlMetrics(registry));
+        Doorway doorway = new Doorway(sessions, tls == null ? null : serving(tls));
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+                EVENT_LOOPS, new DefaultThreadFactory("sql", true), NioIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(doorway)
+                .bind(options.listen())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            var _ = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            throw new ProblemException(
+                    400,
+                    "cannot_listen",
+                    "cannot take SQL on " + options.listen() + ": "
+                            + bound.cause().getMessage());
+        }
+        databases.watch(() -> sessions.all().forEach(Session::routesChanged));
+        Gauge.builder("switchback.router.sql.sessions", () -> sessions.all().size())
+                .register(registry);
+        return new SqlPort(loops, bound.channel(), sessions);
+    }
+
+    private static SslContext serving(NodeTls tls) {
+        try {
+            return SslContextBuilder.forServer(tls.keyManager()).build();
+        } catch (SSLException unusable) {
+            throw new IllegalStateException("the router's other port has this key too", unusable);
+        }
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    public List<SessionFacts> sessions() {
+        return sessions.all().stream()
+                .flatMap(session -> session.facts().stream())
+                .toList();
+    }
+
+    /** Takes no more connections, and ends each session as soon as it has no transaction. */
+    public void stop() {
+        listener.close().awaitUninterruptibly();
+        sessions.stop();
+    }
+
+    /** Stops, lets transactions finish for so long, and cuts those that have not. */
+    public void close(Duration patience) throws InterruptedException {
+        stop();
+        try {
+            awaitSessions(patience);
+            sessions.all().forEach(Session::cut);
+            awaitSessions(LAST_WORDS_PATIENCE);
+        } finally {
+            var _ = loops.shutdownGracefully(0, LAST_WORDS_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void awaitSessions(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (!sessions.all().isEmpty() && System.nanoTime() - deadline < 0) {
+            Thread.sleep(DRAIN_POLL);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.switchback.router.sql;
+
+import java.util.List;
+
+/**
+ * The little that the port knows of a stretch of SQL: one statement that begins or ends a transaction, or all between two.
+ *
+ * @param tag of a BEGIN, as the server would answer it
+ * @param modes of a BEGIN, such as {@code isolation level serializable}
+ * @param changesSession running it may change what the session takes to its next server
+ * @param settingParameters the numbers of the parameters that name a setting which it makes
+ * @param deallocates the prepared statements that it drops, or {@link #ALL}
+ * @param executes the prepared statements that it runs
+ */
+record Statement(
+        Kind kind,
+        String tag,
+        String modes,
+        boolean changesSession,
+        List<Integer> settingParameters,
+        List<String> deallocates,
+        List<String> executes) {
+    /** No prepared statement that SQL can name has an empty name. */
+    static final String ALL = "";
+
+    static final Statement READ = of(Kind.READ);
+
+    enum Kind {
+        /** It takes a snapshot, and most likely writes nothing. */
+        READ,
+        /** It takes a snapshot. */
+        WRITE,
+        /** Nothing may be sent behind it, since the server may take that for its data. */
+        COPY,
+        /** It writes no rows, and either cannot run in a transaction block, or must be seen to be outside one. */
+        BARE,
+        /** One DEALLOCATE, and nothing else. */
+        DEALLOCATE,
+        OTHER,
+        BEGIN,
+        COMMIT,
+        ROLLBACK,
+        /** It would end the transaction in a way that the port cannot see through. */
+        UNSUPPORTED;
+
+        /** The port does these itself, so a server never sees them. */
+        boolean isControl() {
+            return this == BEGIN || this == COMMIT || this == ROLLBACK || this == UNSUPPORTED;
+        }
+
+        boolean takesSnapshot() {
+            return this == READ || this == WRITE;
+        }
+    }
+
+    static Statement of(Kind kind) {
+        return new Statement(kind, "", "", false, List.of(), List.of(), List.of());
+    }
+}

@@ -1,0 +1,179 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.protocol.sql.SqlLexer;
+import dev.switchback.router.sql.Statement.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts SQL at the statements that begin or end a transaction. If it misses a commit, a move's new store refuses that. */
+final class StatementCutter {
+    /** The longest BEGIN that repeats no mode has twelve. */
+    private static final int OPENING_WORDS = 16;
+
+    private static final String MODE = "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)"
+            + "|read (?:write|only)|(?:not )?deferrable)";
+    private static final Pattern BEGIN = Pattern.compile(
+            "(?:begin(?: work| transaction)?|start transaction)(?: (" + MODE + "(?: (?:, )?" + MODE + ")*))?");
+    private static final Pattern PLAIN_END = Pattern.compile("\\w+(?: work| transaction)?(?: and no chain)?");
+
+    /** @param end where it ends in the text. It starts where the one before it ended. */
+    record Piece(Statement statement, int end) {}
+
+    private final SqlLexer lexer;
+    private final int length;
+    private final SessionClues.Scan clues;
+    private final List<String> words = new ArrayList<>(4);
+    private int statementStart;
+    private int position;
+
+    // Of the piece so far.
+    private @Nullable Kind kind;
+    private List<String> deallocates = List.of();
+    private List<String> executes = List.of();
+
+    StatementCutter(CharSequence sql, boolean standardStrings, SessionClues clues) {
+        this.lexer = new SqlLexer(sql, standardStrings);
+        this.length = sql.length();
+        this.clues = clues.scan(sql, standardStrings);
+    }
+
+    /** The pieces come one by one, since a script may have very many. Null once all have come. Empty text has none. */
+    @Nullable
+    Piece next() {
+        while (!words.isEmpty() || readStatement()) {
+            Statement control = control();
+            if (control != null && kind != null) {
+                return finishRun(statementStart);
+            }
+            if (control != null) {
+                words.clear();
+                return new Piece(control, position);
+            }
+            addToRun();
+            words.clear();
+        }
+        return kind == null ? null : finishRun(length);
+    }
+
+    /** Passes the next statement that is not empty, and keeps as many of its first words as matter. */
+    private boolean readStatement() {
+        statementStart = position;
+        int wanted = 1;
+        while (lexer.next()) {
+            position = lexer.end();
+            if (!lexer.endsStatement()) {
+                clues.see(lexer, words.isEmpty());
+                if (words.size() < wanted) {
+                    words.add(word());
+                    wanted = wordsWanted(words.getFirst());
+                }
+            } else if (!words.isEmpty()) {
+                return true;
+            }
+        }
+        position = length;
+        return !words.isEmpty();
+    }
+
+    private String word() {
+        return switch (lexer.kind()) {
+            case WORD, SIGN -> lexer.lowerCase();
+            case QUOTED_NAME -> lexer.text();
+            default -> "'";
+        };
+    }
+
+    private static int wordsWanted(String first) {
+        return switch (first) {
+            case "begin", "start", "commit", "end", "rollback", "abort" -> OPENING_WORDS;
+            case "prepare", "deallocate", "execute", "discard" -> 3;
+            default -> 1;
+        };
+    }
+
+    /** What fits no grammar here goes to the server, which finds the syntax error. */
+    private @Nullable Statement control() {
+        return switch (words.getFirst()) {
+            case "begin" -> beginning("BEGIN");
+            case "start" -> beginning("START TRANSACTION");
+            case "commit", "end" -> ending(Kind.COMMIT);
+            case "rollback", "abort" -> ending(Kind.ROLLBACK);
+            case "prepare" ->
+                words.equals(List.of("prepare", "transaction", "'")) ? Statement.of(Kind.UNSUPPORTED) : null;
+            default -> null;
+        };
+    }
+
+    private @Nullable Statement beginning(String tag) {
+        Matcher parts = BEGIN.matcher(String.join(" ", words));
+        if (!parts.matches()) {
+            return null;
+        }
+        String modes = parts.group(1) == null ? "" : parts.group(1);
+        return new Statement(Kind.BEGIN, tag, modes, false, List.of(), List.of(), List.of());
+    }
+
+    private @Nullable Statement ending(Kind plain) {
+        if (words.size() == 1 || PLAIN_END.matcher(String.join(" ", words)).matches()) {
+            return Statement.of(plain);
+        }
+        boolean chains = words.contains("and") && words.getLast().equals("chain");
+        return chains || words.get(1).equals("prepared") ? Statement.of(Kind.UNSUPPORTED) : null;
+    }
+
+    private void addToRun() {
+        Kind own = kindOfStatement();
+        if (kind == null) {
+            kind = own;
+        } else if (kind == Kind.COPY || own == Kind.COPY) {
+            kind = Kind.COPY;
+        } else if (kind != Kind.READ || own != Kind.READ) {
+            kind = kind.takesSnapshot() || own.takesSnapshot() ? Kind.WRITE : Kind.OTHER;
+        }
+        if (own == Kind.DEALLOCATE || words.equals(List.of("discard", "all"))) {
+            deallocates = with(deallocates, words.getLast().equals("all") ? Statement.ALL : name(words.getLast()));
+        } else if (words.getFirst().equals("execute") && words.size() > 1) {
+            executes = with(executes, name(words.get(1)));
+        }
+    }
+
+    private Kind kindOfStatement() {
+        return switch (words.getFirst()) {
+            case "select", "values", "table", "fetch", "(" -> Kind.READ;
+            case "insert", "update", "delete", "merge", "with", "execute" -> Kind.WRITE;
+            case "copy" -> Kind.COPY;
+            case "deallocate" -> words.size() > 1 ? Kind.DEALLOCATE : Kind.OTHER;
+            case "vacuum", "discard", "savepoint", "release", "rollback", "lock", "set" -> Kind.BARE;
+            default -> Kind.OTHER;
+        };
+    }
+
+    private static List<String> with(List<String> names, String name) {
+        List<String> more = names.isEmpty() ? new ArrayList<>() : names;
+        more.add(name);
+        return more;
+    }
+
+    /** Of a word in lower case, or a quoted name. */
+    static String name(String word) {
+        return word.startsWith("\"") ? word.substring(1, word.length() - 1).replace("\"\"", "\"") : word;
+    }
+
+    private Piece finishRun(int end) {
+        Statement run = new Statement(
+                kind == null ? Kind.OTHER : kind,
+                "",
+                "",
+                clues.takeChanges(),
+                clues.takeSettingParameters(),
+                deallocates,
+                executes);
+        kind = null;
+        deallocates = List.of();
+        executes = List.of();
+        return new Piece(run.equals(Statement.READ) ? Statement.READ : run, end);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Credentials;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Endpoint;
+import dev.switchback.pgwire.ServerLogin;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.pgwire.Wire;
+import dev.switchback.pgwire.WireException;
+import io.netty.util.concurrent.Future;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Logs one session in to stores, with its client's own role and password. */
+final class StoreLogin {
+    private final Loop loop;
+    private final Memory memory;
+    private final Endpoints endpoints;
+    private final Credentials credentials;
+    private final String dataset;
+
+    StoreLogin(Loop loop, Memory memory, Endpoints endpoints, Credentials credentials, String dataset) {
+        this.loop = loop;
+        this.memory = memory;
+        this.endpoints = endpoints;
+        this.credentials = credentials;
+        this.dataset = dataset;
+    }
+
+    /** Whether waiting may mend a login that failed so. */
+    static boolean mayPass(Diagnostic failure) {
+        return failure.is(SqlState.CONNECTION_FAILURE) || failure.code().startsWith("57");
+    }
+
+    /** @throws SqlRefusal if the store's address is of no use */
+    void connect(
+            Destination store, Upstream.Listener listener, Consumer<Upstream> then, Consumer<Diagnostic> otherwise) {
+        Map<String, String> parameters = new LinkedHashMap<>(credentials.parameters());
+        parameters.keySet().removeIf(name -> name.startsWith("switchback."));
+        parameters.put("database", Wire.encoded(store.server().database()));
+        // Given at login, these outlast DISCARD ALL.
+        parameters.put("switchback.port", "on");
+        parameters.put("switchback.dataset", Wire.encoded(dataset));
+        parameters.put("switchback.database", credentials.database());
+        new Attempt(store, new Credentials(parameters, credentials.password()), listener, then, otherwise)
+                .tryHosts(endpoints.of(store.server()));
+    }
+
+    private final class Attempt {
+        private final Destination store;
+        private final Credentials login;
+        private final Upstream.Listener listener;
+        private final Consumer<Upstream> then;
+        private final Consumer<Diagnostic> otherwise;
+
+        Attempt(
+                Destination store,
+                Credentials login,
+                Upstream.Listener listener,
+                Consumer<Upstream> then,
+                Consumer<Diagnostic> otherwise) {
+            this.store = store;
+            this.login = login;
+            this.listener = listener;
+            this.then = then;
+            this.otherwise = otherwise;
+        }
+
+        void tryHosts(List<Endpoint> hosts) {
+            Future<ServerLogin.Established> attempt = ServerLogin.to(loop.thread(), hosts.getFirst(), login);
+            var _ = attempt.addListener(_ -> {
+                ServerLogin.Established established = attempt.getNow();
+                if (established == null) {
+                    loop.run(() -> failed(hosts, why(attempt.cause())));
+                    return;
+                }
+                Upstream server = new Upstream(loop, memory, listener, hosts.getFirst(), established);
+                loop.run(() -> {
+                    if ("on".equals(server.parameters().get("in_hot_standby"))) {
+                        server.drop();
+                        failed(hosts, Errors.of(SqlState.CANNOT_CONNECT_NOW, store.name() + " is a standby"));
+                    } else {
+                        then.accept(server);
+                    }
+                });
+            });
+        }
+
+        private Diagnostic why(Throwable cause) {
+            return cause instanceof WireException refused
+                    ? refused.diagnostic()
+                    : Errors.of(
+                            SqlState.CONNECTION_FAILURE, store.name() + " cannot be reached: " + cause.getMessage());
+        }
+
+        private void failed(List<Endpoint> hosts, Diagnostic why) {
+            if (hosts.size() > 1 && mayPass(why)) {
+                tryHosts(hosts.subList(1, hosts.size()));
+            } else {
+                otherwise.accept(why);
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.pgwire.Wire;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for the store that is open to a session. The routes are only a hint and may lag a handoff, so it keeps a connection
+ * to each store that it has tried, and takes the first that lets it in. One that hangs holds up no other.
+ */
+final class StoreSearch {
+    static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final Duration SLOW = Duration.ofMillis(500);
+    private static final String STARTED_AT =
+            "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
+
+    /**
+     * @param entry null if the search was only for a login
+     * @param startedAt tells a server that has restarted from one that has not
+     */
+    record Found(
+            Destination store, Upstream server, @Nullable Entry entry, String startedAt) {}
+
+    interface Host {
+        /** The search is about to try a store other than the session's present one. */
+        void mayLeave();
+
+        void found(Found found);
+
+        void notFound(Diagnostic why);
+    }
+
+    private final Loop loop;
+    private final Database database;
+    private final StoreLogin login;
+    private final Upstream.Listener listener;
+    private final Host host;
+    private final boolean onlyLogsIn;
+    private final Map<Destination.Server, Upstream> connections = new HashMap<>(2);
+    private final Set<Destination.Server> awaited = new HashSet<>(2);
+    private final long deadline = System.nanoTime() + PATIENCE.toNanos();
+    private @Nullable Upstream present;
+    private @Nullable Destination first;
+    private @Nullable Destination last;
+    private @Nullable Future<?> watchdog;
+    private String obstacle = "it is closed for a handoff or a readmit";
+    private boolean retrying;
+    private boolean over;
+
+    StoreSearch(
+            Loop loop, Database database, StoreLogin login, Upstream.Listener listener, Host host, boolean onlyLogsIn) {
+        this.loop = loop;
+        this.database = database;
+        this.login = login;
+        this.listener = listener;
+        this.host = host;
+        this.onlyLogsIn = onlyLogsIn;
+    }
+
+    /** @param doubted the present store seemed open and was not, so it is not the first to ask */
+    void start(@Nullable Found from, boolean doubted) {
+        if (from != null) {
+            present = from.server();
+            connections.put(from.store().server(), from.server());
+        }
+        watchdog = loop.after(SLOW, this::watch);
+        if (from != null && doubted) {
+            last = from.store();
+            retryAfter(from.store());
+        } else {
+            tryNext();
+        }
+    }
+
+    private void watch() {
+        if (over) {
+            return;
+        }
+        if (System.nanoTime() - deadline > 0) {
+            fail(Errors.of(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "no store has opened within " + PATIENCE.toSeconds() + " s: " + obstacle));
+            return;
+        }
+        watchdog = loop.after(SLOW, this::watch);
+        if (last != null) {
+            retryAfter(last);
+        }
+    }
+
+    void tryNext() {
+        if (over) {
+            return;
+        }
+        try {
+            Destination store = last = database.destination();
+            first = first == null ? store : first;
+            Upstream open = connections.get(store.server());
+            if (open == null || open != present) {
+                host.mayLeave();
+            }
+            if (!awaited.add(store.server())) {
+                obstacle = store.name() + " does not answer";
+            } else if (open == null) {
+                login.connect(store, listener, server -> connected(store, server), why -> refused(store, why));
+            } else {
+                enter(store, open);
+            }
+        } catch (SqlRefusal refusal) {
+            fail(Errors.of(refusal));
+        }
+    }
+
+    private void connected(Destination store, Upstream server) {
+        if (over) {
+            server.drop();
+            return;
+        }
+        connections.put(store.server(), server);
+        if (onlyLogsIn) {
+            succeed(new Found(store, server, null, ""));
+        } else {
+            enter(store, server);
+        }
+    }
+
+    /** A store that is only being tried may well not know the role, so only the first one's word ends a login. */
+    private void refused(Destination store, Diagnostic why) {
+        if (onlyLogsIn && first != null && first.server().equals(store.server()) && !StoreLogin.mayPass(why)) {
+            fail(why);
+        } else {
+            closed(store, why);
+        }
+    }
+
+    private void enter(Destination store, Upstream server) {
+        Answer started = server.run(STARTED_AT);
+        Answer entered = server.run(Wire.encoded(store.enterSql()));
+        server.whenQuiet(() -> {
+            if (over) {
+                return;
+            }
+            try {
+                Entry entry = entered.succeeded() && !entered.rows().isEmpty()
+                        ? database.entered(store, decoded(entered.textRows().getFirst()))
+                        : null;
+                if (entry == null) {
+                    closed(store, entered.failure());
+                } else {
+                    succeed(new Found(store, server, entry, started.text()));
+                }
+            } catch (SqlRefusal refusal) {
+                fail(Errors.of(refusal));
+            }
+        });
+        server.flush();
+    }
+
+    private static List<@Nullable String> decoded(List<@Nullable String> row) {
+        List<@Nullable String> texts = new ArrayList<>();
+        row.forEach(value -> texts.add(value == null ? null : Wire.decoded(value)));
+        return texts;
+    }
+
+    private void closed(Destination store, @Nullable Diagnostic why) {
+        awaited.remove(store.server());
+        obstacle = why == null ? obstacle : why.message().replaceFirst("^switchback: ", "");
+        retryAfter(store);
+    }
+
+    private void retryAfter(Destination store) {
+        if (!retrying && !over) {
+            retrying = true;
+            Consumer<Object> retry = _ -> {
+                retrying = false;
+                tryNext();
+            };
+            loop.await(database.foundClosed(store), retry, retry::accept);
+        }
+    }
+
+    void lost(Upstream server) {
+        for (Destination.Server address : List.copyOf(connections.keySet())) {
+            if (connections.remove(address, server)) {
+                awaited.remove(address);
+            }
+        }
+        if (last != null) {
+            retryAfter(last);
+        }
+    }
+
+    private void succeed(Found found) {
+        connections.remove(found.store().server());
+        stop();
+        host.found(found);
+    }
+
+    void fail(Diagnostic why) {
+        if (!over) {
+            stop();
+            host.notFound(why);
+        }
+    }
+
+    /** Closes the connections that it opened, and tells nobody. */
+    void stop() {
+        over = true;
+        if (watchdog != null) {
+            watchdog.cancel(false);
+        }
+        connections.values().stream().filter(server -> server != present).forEach(Upstream::drop);
+    }
+}

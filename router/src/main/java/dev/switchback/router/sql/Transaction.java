@@ -1,0 +1,77 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A transaction that is open on a server, or whose client has yet to hear how it ended. */
+final class Transaction {
+    /** The class of SQLSTATEs that our triggers raise. */
+    private static final String OWN_CLASS = "SB";
+
+    private static final String WROTE = "SB001";
+    private static final int MOST_NOTES = 1000;
+
+    enum Stage {
+        /** In no block, so the server commits by itself. */
+        BARE,
+        OPEN,
+        /** Its commit has been sent. */
+        COMMITTING,
+        /** The old store is being asked, or has said yes. */
+        LANDING,
+        /** The server is done with it. */
+        ENDED,
+        /** It runs again, or its session is over. */
+        GIVEN_UP
+    }
+
+    final Upstream server;
+    final Entry entry;
+    final Clearance clearance;
+    final List<String> notes = new ArrayList<>(0);
+    Stage stage;
+    /** It has been sealed, or is about to be, so it must be seen to its end even if the client leaves. */
+    boolean isHeld;
+
+    boolean hasRun;
+    /** This request has a statement that takes a snapshot and may well give rows. */
+    boolean showsRows;
+
+    boolean mayHaveWritten;
+    boolean changesSession;
+    boolean standbysMayLackIt;
+
+    Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {
+        this.server = server;
+        this.entry = entry;
+        this.clearance = new Clearance(loop, entry);
+        this.stage = stage;
+    }
+
+    Entry.Mode mode() {
+        return entry.mode();
+    }
+
+    boolean isGivenUp() {
+        return stage == Stage.GIVEN_UP;
+    }
+
+    void giveUp() {
+        stage = Stage.GIVEN_UP;
+        clearance.forgetWaiter();
+    }
+
+    /** Says whether the notice is the port's, and not for the client. */
+    boolean take(Diagnostic notice) {
+        standbysMayLackIt |= notice.routine().equals("SyncRepWaitForLSN");
+        if (notice.is(WROTE) && !notes.contains(notice.message())) {
+            if (notes.size() == MOST_NOTES || notice.message().length() > MOST_NOTES) {
+                throw Errors.ending(SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction raised " + WROTE + " too often");
+            }
+            notes.add(notice.message());
+        }
+        return notice.code().startsWith(OWN_CLASS);
+    }
+}

@@ -1,0 +1,375 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.router.sql.Statement.Kind;
+import dev.switchback.router.sql.Transaction.Stage;
+import dev.switchback.router.sql.Upstream.Slot;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins and ends each of a session's transactions on the client's behalf. It takes the store's gate first, so that a handoff
+ * waits for the transaction, and takes a transaction back to run again for as long as the client has seen nothing of it.
+ */
+final class Transactions {
+    /** A gate that is gone so often in a row is not merely being renamed. */
+    private static final int QUICK_TRIES = 3;
+
+    interface Host {
+        /** Takes no more of the client's messages until {@link #resume}. */
+        void pause();
+
+        void resume();
+
+        /** An error, for the client and for all that goes by errors. */
+        void report(Diagnostic error);
+
+        void close(Diagnostic why);
+    }
+
+    private final Loop loop;
+    private final Seat seat;
+    private final Inbox inbox;
+    private final Replies replies;
+    private final Prepared prepared;
+    private final Carried carried;
+    private final SqlMetrics metrics;
+    private final Host host;
+
+    private Block block = Block.NONE;
+    private Block blockAtStart = Block.NONE;
+    private @Nullable Transaction open;
+    private boolean nextIsBare;
+    private boolean runsAgain;
+
+    // Of the request.
+    private int tries;
+    private long firstTryNanos;
+    private boolean hasLostServer;
+
+    Transactions(Loop loop, SessionParts parts, Host host) {
+        this.loop = loop;
+        this.seat = parts.seat();
+        this.inbox = parts.inbox();
+        this.replies = parts.replies();
+        this.prepared = parts.prepared();
+        this.carried = parts.carried();
+        this.metrics = parts.metrics();
+        this.host = host;
+    }
+
+    @Nullable
+    Transaction current() {
+        return open;
+    }
+
+    Block block() {
+        return block;
+    }
+
+    char status() {
+        if (!block.isOpen()) {
+            return Backend.IDLE;
+        }
+        return block.hasFailed() ? Backend.FAILED : open == null ? Backend.IN_BLOCK : open.server.status();
+    }
+
+    void noteRequestOver() {
+        tries = 0;
+        hasLostServer = nextIsBare = runsAgain = false;
+        endReplay();
+    }
+
+    void endReplay() {
+        inbox.endReplay();
+        prepared.endReplay();
+    }
+
+    /** The transaction in which such a statement runs. If the gate has gone, the server skips all that follows. */
+    Transaction openFor(Kind kind, Upstream server, Entry entry) {
+        boolean bare = !block.isOpen() && (nextIsBare || kind == Kind.BARE);
+        if (open == null) {
+            open = new Transaction(loop, server, entry, Stage.BARE);
+            blockAtStart = block;
+            replies.beginTransaction(runsAgain);
+            runsAgain = false;
+            inbox.beginReplay();
+            prepared.beginReplay();
+        }
+        Transaction transaction = open;
+        if (!bare && transaction.stage == Stage.BARE) {
+            transaction.stage = Stage.OPEN;
+            server.run(Slot.BEGIN, block.beginSql()).onFailure(this::failedAtGate);
+            server.run(Slot.GATE, "LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE")
+                    .onFailure(this::failedAtGate);
+        }
+        return transaction;
+    }
+
+    private void failedAtGate(Diagnostic error) {
+        boolean isGone = error.is(SqlState.INVALID_SCHEMA_NAME)
+                || error.is(SqlState.UNDEFINED_TABLE)
+                || error.is(SqlState.INVALID_SQL_STATEMENT_NAME);
+        if (!isGone || !startsOver(tries >= QUICK_TRIES)) {
+            host.report(error);
+        }
+    }
+
+    /** Says whether the error has been dealt with, since it only means that the statement must run in no block. */
+    boolean takes(Diagnostic error) {
+        boolean needsNoBlock =
+                error.is(SqlState.ACTIVE_SQL_TRANSACTION) || error.is(SqlState.INVALID_TRANSACTION_TERMINATION);
+        if (!needsNoBlock || block.isOpen() || nextIsBare || replies.holdsResult() || !canStartOver()) {
+            return false;
+        }
+        nextIsBare = true;
+        startOver();
+        return true;
+    }
+
+    private boolean canStartOver() {
+        return open != null && inbox.hasReplay() && replies.canRewind();
+    }
+
+    /** Says whether the transaction has been taken back, to run again once a store has been entered. */
+    private boolean startsOver(boolean doubtsStore) {
+        seat.forgetEntry(doubtsStore);
+        firstTryNanos = tries++ == 0 ? System.nanoTime() : firstTryNanos;
+        if (!canStartOver() || System.nanoTime() - firstTryNanos > StoreSearch.PATIENCE.toNanos()) {
+            return false;
+        }
+        metrics.countResent();
+        startOver();
+        return true;
+    }
+
+    private void startOver() {
+        Upstream server = seat.server();
+        if (open != null) {
+            open.giveUp();
+        }
+        open = null;
+        block = blockAtStart;
+        runsAgain = true;
+        inbox.rewind();
+        replies.rewind();
+        host.pause();
+        if (server == null) {
+            prepared.rewind(null);
+            host.resume();
+            return;
+        }
+        server.abandon();
+        server.whenQuiet(() -> {
+            prepared.rewind(server);
+            if (server.status() != Backend.IDLE) {
+                server.run(Ending.ROLLBACK);
+            }
+            server.whenQuiet(host::resume);
+        });
+    }
+
+    /** The client's BEGIN. */
+    void begin(Statement begin) {
+        Transaction transaction = open;
+        if (transaction == null) {
+            if (block.isOpen()) {
+                replies.notice(Errors.ALREADY_IN_BLOCK);
+            }
+            block = block.begun(begin.modes());
+            replies.complete(begin.tag());
+            return;
+        }
+        Upstream server = openFor(Kind.OTHER, transaction.server, transaction.entry).server;
+        Block after = block.begun(begin.modes());
+        if (block.isOpen() || !begin.modes().isEmpty()) {
+            server.run(block.isOpen() ? "BEGIN " + begin.modes() : "SET TRANSACTION " + begin.modes())
+                    .onNotice(replies::notice)
+                    .onFailure(host::report);
+        }
+        host.pause();
+        server.whenQuiet(() -> {
+            if (!replies.hasFailed()) {
+                block = after;
+                replies.complete(begin.tag());
+            }
+            host.resume();
+        });
+    }
+
+    /** The client's COMMIT or ROLLBACK. */
+    void end(boolean commits) {
+        Runnable warn = () -> {
+            if (!block.isOpen()) {
+                replies.notice(Errors.IN_NO_BLOCK);
+            }
+        };
+        if (open == null) {
+            warn.run();
+            replies.complete(commits && !block.hasFailed() ? Ending.COMMIT : Ending.ROLLBACK);
+            block = Block.NONE;
+            return;
+        }
+        host.pause();
+        Transaction transaction = openFor(Kind.OTHER, open.server, open.entry);
+        transaction.server.inTurn(warn, null);
+        Ending ending = ending(transaction, false, host::resume, tag -> {
+            if (tag != null) {
+                replies.complete(tag);
+            }
+            host.resume();
+        });
+        if (commits) {
+            ending.commit();
+        } else {
+            ending.rollBack();
+        }
+    }
+
+    /** An error of the port's own, which fails the transaction as a server's would. */
+    void refuse(Diagnostic error) {
+        if (open == null) {
+            block = block.isOpen() ? Block.FAILED : block;
+            host.report(error);
+        } else {
+            open.server.inTurn(() -> host.report(error), null);
+            open.server.abort();
+            open.server.hurry();
+        }
+    }
+
+    /** Once a statement that ran in no block has been sent. The server ends it, and whatever follows takes the gate. */
+    void endBare(Transaction transaction, Runnable then) {
+        host.pause();
+        transaction.server.whenQuiet(() -> {
+            nextIsBare = false;
+            // Whatever its error, a procedure may have committed part of its work.
+            ending(transaction, false, then, _ -> then.run()).ended(Ending.COMMIT);
+        });
+    }
+
+    /** Commits, unless the client has a block open, and goes on once the client may see the request's replies. */
+    void endRequest(boolean ofSimpleQuery, Runnable then) {
+        Transaction transaction = open;
+        if (transaction == null) {
+            then.run();
+        } else if (transaction.stage == Stage.BARE) {
+            endBare(transaction, then);
+        } else if (block.isOpen()) {
+            awaitClearance(transaction, then);
+        } else {
+            Runnable rollBack = () -> transaction.server.whenQuiet(
+                    () -> ending(transaction, false, then, _ -> then.run()).rollBack());
+            if (replies.hasFailed()) {
+                rollBack.run();
+            } else {
+                ending(transaction, ofSimpleQuery, rollBack, _ -> then.run()).commit();
+            }
+        }
+    }
+
+    private void awaitClearance(Transaction transaction, Runnable then) {
+        Upstream server = transaction.server;
+        // It takes a snapshot, which would come too early for a SET TRANSACTION.
+        boolean mayAsk = transaction.mode() == Entry.Mode.OLD && transaction.showsRows && !replies.hasFailed();
+        Answer unsettled = mayAsk ? server.run(Slot.UNSETTLED, transaction.entry.unsettledSql()) : null;
+        transaction.showsRows = false;
+        server.whenQuiet(() -> {
+            if (unsettled != null && unsettled.isFalse()) {
+                transaction.clearance.noteAllCleared();
+            } else if (unsettled != null && unsettled.failure() instanceof Diagnostic failure) {
+                host.report(failure);
+            }
+            transaction.clearance.await(then, refusal -> {
+                if (!refusal.equals(Errors.NOT_VOUCHED) || !startsOver(true)) {
+                    replies.withdrawResults();
+                    transaction.clearance.noteWithdrawn();
+                    host.report(refusal);
+                    server.abort();
+                    server.whenQuiet(then);
+                }
+            });
+        });
+    }
+
+    private Ending ending(
+            Transaction transaction, boolean completesQuery, Runnable skipped, Consumer<@Nullable String> ended) {
+        Ending.Host told = new Ending.Host() {
+            @Override
+            public void ended(@Nullable String tag) {
+                carried.noteTransaction(transaction.changesSession);
+                metrics.countTransaction(transaction.mode());
+                open = null;
+                block = Block.NONE;
+                endReplay();
+                ended.accept(tag);
+            }
+
+            @Override
+            public void skipped() {
+                transaction.isHeld = false;
+                skipped.run();
+            }
+
+            @Override
+            public void failed(Diagnostic error) {
+                host.report(error);
+            }
+
+            @Override
+            public boolean startsOver() {
+                return Transactions.this.startsOver(true);
+            }
+
+            @Override
+            public void close(Diagnostic why) {
+                host.close(why);
+            }
+        };
+        return new Ending(loop, transaction, replies, told, block.isOpen(), completesQuery);
+    }
+
+    /** The session's server is gone. */
+    void lost(Upstream.Loss loss) {
+        Diagnostic said = loss.lastWords();
+        // Any other error is the server's verdict on this session, as for being idle too long.
+        boolean mayGoOn = said == null || said.is(SqlState.ADMIN_SHUTDOWN);
+        Stage stage = open == null ? Stage.ENDED : open.stage;
+        if (stage == Stage.COMMITTING && loss.inClientsStatement()) {
+            stage = Stage.OPEN;
+        }
+        if (stage == Stage.OPEN) {
+            // Once only, since the transaction may be what brings the server down.
+            boolean resends = mayGoOn && !hasLostServer && carried.anchorUnasked() == null;
+            hasLostServer = true;
+            if (!resends || !startsOver(false)) {
+                host.close(said == null ? Errors.STORE_LOST : said);
+            }
+        } else if (stage != Stage.ENDED) {
+            host.close(Errors.unknownOutcome(said == null ? "the connection to the store was lost" : said.message()));
+        } else if (open == null) {
+            lostBetweenTransactions(said, mayGoOn);
+        }
+    }
+
+    private void lostBetweenTransactions(@Nullable Diagnostic said, boolean mayGoOn) {
+        String anchor = carried.anchorUnasked();
+        if (said != null && (!mayGoOn || anchor != null)) {
+            host.close(said);
+        } else if (anchor != null) {
+            host.close(Errors.cannotFollow(anchor));
+        } else {
+            // A transaction may have been waiting for its rollback, to run again.
+            prepared.rewind(null);
+            host.resume();
+        }
+    }
+
+    void close() {
+        if (open != null) {
+            open.giveUp();
+        }
+    }
+}

@@ -1,0 +1,377 @@
+package dev.switchback.router.sql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Dialer;
+import dev.switchback.pgwire.Endpoint;
+import dev.switchback.pgwire.Frontend;
+import dev.switchback.pgwire.MessageReader;
+import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.ServerLogin;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.pgwire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One server connection, which carries the client's messages and the port's own statements between them. */
+final class Upstream extends ChannelInboundHandlerAdapter {
+    private static final int MOST_DUES = 1024;
+    private static final int BYTES_PER_DUE = 48;
+
+    /** Named, and never sent as a simple query, because either would drop the client's unnamed statement or portal. */
+    private static final String OWN = "switchback";
+
+    /** The port's statements that come with most transactions, and so stay prepared. */
+    enum Slot {
+        BEGIN,
+        GATE,
+        UNSETTLED,
+        CONSTRAINTS,
+        SEAL,
+        BEFORE_COMMIT,
+        COMMIT,
+        OTHER;
+
+        private final String statement = OWN + "_" + ordinal();
+    }
+
+    interface Listener {
+        /** A reply to the client's, or a notification. */
+        void replied(Part reply);
+
+        /** An error of the client's. */
+        void failed(Diagnostic error);
+
+        void lost(Upstream server, Loss loss);
+    }
+
+    /**
+     * @param lastWords the error with which the server closed, if it did
+     * @param inClientsStatement it certainly never came to the port's statements behind the client's
+     */
+    record Loss(@Nullable Diagnostic lastWords, boolean inClientsStatement) {
+        static final Loss SILENT = new Loss(null, false);
+    }
+
+    private final Loop loop;
+    private final Memory memory;
+    private final Listener listener;
+    private final Endpoint endpoint;
+    private final Channel channel;
+    private final long cancelKey;
+    private final MessageReader reader = new MessageReader(this::streams);
+    private final Dues dues = new Dues();
+    private final Map<Slot, String> prepared = new EnumMap<>(Slot.class);
+    private Map<String, String> parameters;
+    private @Nullable ByteBuf out;
+    private @Nullable Future<?> cancelling;
+    private char status = Backend.IDLE;
+    private boolean midMessage;
+    private boolean hurried;
+    private boolean dropped;
+
+    Upstream(Loop loop, Memory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
+        this.loop = loop;
+        this.memory = memory;
+        this.listener = listener;
+        this.endpoint = endpoint;
+        this.channel = login.channel();
+        this.cancelKey = login.cancelKey();
+        this.parameters = Map.copyOf(login.parameters());
+        Buffers.bound(channel);
+        channel.pipeline().addLast(this);
+    }
+
+    /** As the server has reported them. It is another map after each change. */
+    Map<String, String> parameters() {
+        return parameters;
+    }
+
+    /** As of the last ReadyForQuery. */
+    char status() {
+        return status;
+    }
+
+    boolean isRunningForClient() {
+        return dues.hasClients();
+    }
+
+    long heldBytes() {
+        return reader.heldBytes() + (long) dues.size() * BYTES_PER_DUE + Buffers.unsentBytes(channel, out);
+    }
+
+    /** Sends a message of the client's, or the first part of one. */
+    void forward(byte[] message, boolean isWhole, @Nullable Runnable ifRefused) {
+        if (message.length > Buffers.FULL_BYTES) {
+            flush();
+            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(message), channel.voidPromise());
+        } else {
+            out().writeBytes(message);
+        }
+        midMessage = !isWhole;
+        char type = (char) message[0];
+        if (type != Frontend.COPY_DATA && type != Frontend.COPY_DONE && type != Frontend.COPY_FAIL) {
+            expect(type, null, null, ifRefused);
+        }
+    }
+
+    void forwardRest(Part part) {
+        out().writeBytes(part.bytes());
+        midMessage = !part.isLast();
+    }
+
+    /** Sends a Parse that the client sent to an earlier server. */
+    void prepareAgain(byte[] parse, Runnable ifRefused) {
+        out().writeBytes(parse);
+        expect(Frontend.PARSE, new Answer().onFailure(listener::failed), null, ifRefused);
+    }
+
+    void closeStatement(String name) {
+        Frontend.close(out(), Frontend.STATEMENT, name);
+        expect(Frontend.CLOSE, new Answer(), null, null);
+    }
+
+    Answer run(String sql, String... values) {
+        return run(Slot.OTHER, sql, values);
+    }
+
+    Answer run(Slot slot, String sql, String... values) {
+        Answer answer = new Answer();
+        ByteBuf messages = out();
+        if (!sql.equals(prepared.put(slot, sql))) {
+            closeStatement(slot.statement);
+            Frontend.parse(messages, slot.statement, sql);
+            expect(Frontend.PARSE, answer, null, () -> prepared.remove(slot));
+        }
+        List<byte[]> bound = new ArrayList<>(values.length);
+        for (String value : values) {
+            bound.add(value.getBytes(ISO_8859_1));
+        }
+        closePortal();
+        Frontend.bind(messages, OWN, slot.statement, bound);
+        Frontend.execute(messages, OWN);
+        expect(Frontend.BIND, answer, null, null);
+        expect(Frontend.EXECUTE, answer, null, null);
+        if (slot == Slot.UNSETTLED) {
+            // The client's transaction goes on, and an open portal would keep a snapshot.
+            closePortal();
+        }
+        return answer;
+    }
+
+    private void closePortal() {
+        Frontend.close(out(), Frontend.PORTAL, OWN);
+        expect(Frontend.CLOSE, new Answer(), null, null);
+    }
+
+    /** The client is about to drop all prepared statements. */
+    void forgetOwnStatements() {
+        prepared.clear();
+    }
+
+    /** Fails the transaction, as an error of the client's would. */
+    void abort() {
+        Frontend.execute(out(), "switchback refused a statement");
+        expect(Frontend.EXECUTE, new Answer(), null, null);
+    }
+
+    /** Runs one of the two once all that was sent before has been answered. */
+    void inTurn(Runnable ifAllAccepted, @Nullable Runnable otherwise) {
+        expect(Dues.UNSENT, null, ifAllAccepted, otherwise);
+    }
+
+    /** Has the server send what it has. */
+    void hurry() {
+        Wire.writeEmpty(out(), Frontend.FLUSH);
+        hurried = true;
+    }
+
+    /** Runs once the server is ready. In a transaction block a Sync changes nothing, so the port may add its own. */
+    void whenQuiet(Runnable then) {
+        if (dues.isQuiet()) {
+            then.run();
+        } else if (!dues.followLastQuery(then)) {
+            Wire.writeEmpty(out(), Frontend.SYNC);
+            expect(Frontend.SYNC, new Answer(), then, null);
+        }
+    }
+
+    /** Nobody hears of what is under way. */
+    void abandon() {
+        dues.abandon();
+    }
+
+    private void expect(char type, @Nullable Answer answer, @Nullable Runnable then, @Nullable Runnable otherwise) {
+        hurried = false;
+        dues.expect(type, answer, then, otherwise);
+    }
+
+    private ByteBuf out() {
+        if (out == null) {
+            out = Buffers.fresh(channel);
+        }
+        return out;
+    }
+
+    /** Whether more may be sent. If not, an event will say when. */
+    boolean hasRoom() {
+        if (out != null && out.readableBytes() > Buffers.FULL_BYTES) {
+            flush();
+        }
+        return channel.isWritable() && (midMessage || dues.size() < MOST_DUES);
+    }
+
+    void flush() {
+        if (dues.size() >= MOST_DUES && !hurried && !midMessage) {
+            hurry();
+        }
+        if (out != null) {
+            ByteBuf full = out;
+            out = null;
+            var _ = channel.writeAndFlush(full, channel.voidPromise());
+        }
+    }
+
+    void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    Future<?> cancel() {
+        if (cancelling == null || cancelling.isDone()) {
+            cancelling = Dialer.cancel(channel.eventLoop(), endpoint, cancelKey);
+        }
+        return cancelling;
+    }
+
+    /** For what no cancel may hit. */
+    void afterCancels(Runnable then) {
+        if (cancelling == null || cancelling.isDone()) {
+            then.run();
+        } else {
+            var _ = cancelling.addListener(_ -> loop.run(then));
+        }
+    }
+
+    /** Closes it, and tells nobody. */
+    void drop() {
+        if (dropped) {
+            return;
+        }
+        dropped = true;
+        if (!midMessage) {
+            Wire.writeEmpty(out(), Frontend.TERMINATE);
+        }
+        flush();
+        var _ = channel.close();
+    }
+
+    /** Gives it up as lost. */
+    void cut(Loss loss) {
+        if (!dropped) {
+            drop();
+            listener.lost(this, loss);
+        }
+    }
+
+    private boolean streams(char type, int bytes) {
+        boolean isData = type == Backend.DATA_ROW || type == Backend.COPY_DATA || type == Backend.FUNCTION_RESULT;
+        if (isData && dues.isAtClients()) {
+            return true;
+        }
+        memory.requireForWhole(bytes);
+        return false;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        reader.add((ByteBuf) message);
+        loop.run(() -> {
+            Part part;
+            while (!dropped && (part = reader.next()) != null) {
+                receive(part);
+            }
+        });
+    }
+
+    private void receive(Part part) {
+        Answer answer = dues.answer();
+        switch (part.type()) {
+            case Backend.ERROR -> fail(Diagnostic.read(part.body()));
+            case Backend.PARAMETER_STATUS -> noteParameter(part.body());
+            case Backend.NOTIFICATION -> listener.replied(part);
+            case Backend.READY -> {
+                status = Wire.readType(part.body());
+                dues.replied(Backend.READY);
+            }
+            default -> {
+                if (answer == null) {
+                    listener.replied(part);
+                } else if (part.isFirst() && part.isLast()) {
+                    keep(answer, part);
+                }
+                dues.replied(part.type());
+            }
+        }
+    }
+
+    private static void keep(Answer answer, Part part) {
+        switch (part.type()) {
+            case Backend.DATA_ROW -> answer.addRow(Backend.readValues(part.body()));
+            case Backend.COMMAND_COMPLETE -> answer.complete(Wire.readText(part.body()));
+            case Backend.NOTICE -> answer.notice(Diagnostic.read(part.body()));
+            default -> {}
+        }
+    }
+
+    private void noteParameter(ByteBuf body) {
+        Map<String, String> changed = new HashMap<>(parameters);
+        changed.put(Wire.readText(body), Wire.readText(body));
+        parameters = Map.copyOf(changed);
+    }
+
+    private void fail(Diagnostic error) {
+        if (error.isFatal() || dues.size() == 0) {
+            cut(new Loss(error, dues.isAtClients()));
+            return;
+        }
+        // A function can drop the port's statements with nothing in the client's SQL to show it.
+        if (error.is(SqlState.INVALID_SQL_STATEMENT_NAME)) {
+            forgetOwnStatements();
+        }
+        if (dues.failed(error)) {
+            listener.failed(error);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        loop.soon(() -> {});
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        loop.run(() -> cut(Loss.SILENT));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        var _ = context.close();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        reader.release();
+    }
+}

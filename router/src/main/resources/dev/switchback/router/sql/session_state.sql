@@ -1,0 +1,28 @@
+-- What a session holds, as rows of (kind, name, value). $1 has the names of custom settings, one a line.
+-- The encoding comes first, since the other values are in it, and the roles last, since the others may need rights.
+SELECT kind, name, value FROM (
+  SELECT CASE name WHEN 'client_encoding' THEN 0 ELSE 1 END, 'setting', name, pg_catalog.current_setting(name)
+  FROM pg_catalog.pg_settings
+  WHERE source = 'session' AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+  UNION ALL
+  SELECT 1, 'setting', name, pg_catalog.current_setting(name, true)
+  FROM pg_catalog.string_to_table($1::pg_catalog.text, pg_catalog.chr(10)) name
+  WHERE pg_catalog.current_setting(name, true) IS NOT NULL
+  UNION ALL
+  SELECT place, 'setting', name, pg_catalog.current_setting(name)
+  FROM (VALUES (2, 'session_authorization'), (3, 'role')) roles(place, name)
+  UNION ALL
+  SELECT 4, 'statement', name, statement FROM pg_catalog.pg_prepared_statements WHERE from_sql
+  UNION ALL
+  SELECT 5, 'anchor', name, '' FROM (VALUES
+    ('a LISTEN', EXISTS (SELECT FROM pg_catalog.pg_listening_channels())),
+    ('a cursor WITH HOLD', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)),
+    ('an advisory lock', EXISTS (
+      SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'advisory')),
+    ('a temporary table', EXISTS (
+      SELECT FROM pg_catalog.pg_depend
+      WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema()))
+  ) anchors(name, held)
+  WHERE held
+) state(place, kind, name, value)
+ORDER BY place
