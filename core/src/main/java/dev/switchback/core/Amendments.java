@@ -4,6 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
@@ -72,13 +73,18 @@ final class Amendments {
         if (known && found.layout().equals(migration.orders().layout())) {
             return Commands.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
         }
+        // No fence takes it: raising one would have a store send all the values that it owes at once.
+        boolean rereads = found.changes().contains(Amendment.REREADS);
+        Epoch epoch = rereads ? draft.nextEpoch(dataset.name()) : dataset.epoch();
         Amendment amendment = new Amendment(
-                Math.max(earlier == null ? 0 : earlier.number(), found.follows()) + 1, found.structures());
+                Math.max(earlier == null ? 0 : earlier.number(), found.follows()) + 1,
+                found.structures(),
+                rereads ? epoch : earlier == null ? null : earlier.leastEpoch());
         draft.emit(new Event.MigrationSet(migration.amended(plan, found.layout(), amendment)));
         return Commands.changed(
                 "amending " + migration.name()
                         + (found.changes().isEmpty() ? "" : ": " + String.join("; ", found.changes())),
-                dataset.epoch());
+                epoch);
     }
 
     /** Only the queries may change. {@code create} may be brought up to date for its readers, but is not run again. */

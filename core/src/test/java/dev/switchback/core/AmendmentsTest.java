@@ -4,6 +4,7 @@ import static dev.switchback.core.Scenario.CONTRACT;
 import static dev.switchback.core.Scenario.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.Inspection;
@@ -21,6 +22,16 @@ class AmendmentsTest {
         amend(scenario, List.of("people gained the column email"));
         assertThat(scenario.orders().migration().amendment()).isEqualTo(new Amendment(1, "{}"));
         assertThat(scenario.refusal(CONTRACT)).contains("not_verified_since_cutover", "not_approved");
+    }
+
+    @Test
+    void oneAfterWhichRecordsReadDifferentlyBringsAFreshEpochThatLaterOnesKeep() {
+        Scenario scenario = Scenario.approved();
+        Epoch fresh = scenario.orders().shards().getFirst().epoch().next();
+        amend(scenario, List.of(Amendment.REREADS));
+        amend(scenario, List.of("people gained an index"));
+
+        assertThat(scenario.orders().migration().amendment()).isEqualTo(new Amendment(2, "{}", fresh));
     }
 
     @Test

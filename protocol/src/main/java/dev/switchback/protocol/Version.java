@@ -9,6 +9,9 @@ public record Version(Epoch epoch, long counter) implements Comparable<Version> 
     private static final Comparator<Version> ORDER =
             Comparator.comparing(Version::epoch).thenComparingLong(Version::counter);
 
+    /** What a read with a condition gets while no version tells whether its record has changed. No tag names it. */
+    public static final Version UNTOLD = new Version(Epoch.NONE, Long.MAX_VALUE);
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Version parse(String text) {
         int dot = text.indexOf('.');

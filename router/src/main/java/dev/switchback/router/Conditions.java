@@ -33,7 +33,10 @@ record Conditions(@Nullable List<String> ifMatch, @Nullable List<String> ifNoneM
     /** For a read, which the router judges itself. Fails with 412 if {@code If-Match} does not hold. */
     boolean isNotModified(Version version) {
         if (ifMatch != null && !matches(ifMatch, version)) {
-            throw failed("the record is at version " + version);
+            throw failed(
+                    version.equals(Version.UNTOLD)
+                            ? "the record may read differently than it did"
+                            : "the record is at version " + version);
         }
         return ifNoneMatch != null && matches(ifNoneMatch, version);
     }

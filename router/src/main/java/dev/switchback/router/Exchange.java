@@ -6,6 +6,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
@@ -53,7 +54,7 @@ final class Exchange {
 
     Future<Buffer> get() {
         Conditions conditions = conditions();
-        return perform(List.of(new Action(Kind.GET, target.key(), null, Conditions.NONE)))
+        return perform(List.of(new Action(Kind.GET, target.key(), null, conditions)))
                 .map(results -> {
                     RecordResult found = results.getFirst();
                     tag(found);
@@ -179,7 +180,9 @@ final class Exchange {
     }
 
     private void tag(RecordResult result) {
-        response.putHeader(HttpHeaders.ETAG, "\"" + result.version() + "\"");
+        if (!result.version().equals(Version.UNTOLD)) {
+            response.putHeader(HttpHeaders.ETAG, "\"" + result.version() + "\"");
+        }
     }
 
     private Buffer record(RecordResult result) {

@@ -144,6 +144,9 @@ class RecordsTest extends RouterFixture {
                         .statusCode())
                 .isEqualTo(200);
         assertProblem(get(PEOPLE + "/1", "If-Match", "\"3.16\""), 412, "precondition_failed");
+        assertThat(agent.operations().getLast().ifMatch())
+                .as("the store is told")
+                .containsExactly("3.16");
     }
 
     @Test

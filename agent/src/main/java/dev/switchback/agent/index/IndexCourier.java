@@ -169,7 +169,7 @@ public final class IndexCourier {
     boolean send(List<Feed.Entry> entries) {
         boolean beingAdopted =
                 layout.design().adopted() != null && index.orders().serving() == null;
-        return write(beingAdopted ? sparing(entries) : entries);
+        return write(beingAdopted ? sparing(entries) : entries, new HashMap<>());
     }
 
     /**
@@ -202,7 +202,8 @@ public final class IndexCourier {
         return entries.stream().map(entry -> Documents.of(layout, entry)).toList();
     }
 
-    private boolean write(List<Feed.Entry> entries) {
+    /** A rejected document is sent again, shorter each time, and at last as a tombstone. */
+    private boolean write(List<Feed.Entry> entries, Map<Feed.Stamp, Shortening> shortenings) {
         Map<Integer, SearchStore.Refusal> refusals = store.write(
                 layout, entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST), documentsOf(entries));
         List<Feed.Entry> misfits = new ArrayList<>(
@@ -213,10 +214,8 @@ public final class IndexCourier {
             Feed.Entry entry = entries.get(place);
             switch (refusal) {
                 case SearchStore.Refusal.Conflict(long held) -> conflicts.put(entry.key(), held);
-                // A key that can be no id has no document to hide.
-                case SearchStore.Refusal.Rejected(String reason)
-                when entry.source() != null -> rejected.add(failed(entry, reason));
-                case SearchStore.Refusal.Rejected _ -> {}
+                case SearchStore.Refusal.Rejected rejection ->
+                    shortened(entry, rejection, shortenings).ifPresent(rejected::add);
             }
         });
         boolean landed;
@@ -226,7 +225,22 @@ public final class IndexCourier {
         if (!misfits.isEmpty()) {
             feed.noteMisfits(layout.id(), misfits);
         }
-        return (rejected.isEmpty() || write(rejected)) && landed;
+        return (rejected.isEmpty() || write(rejected, shortenings)) && landed;
+    }
+
+    /** Empty for a tombstone, whose key can be no id, and so has no document to hide. */
+    private static Optional<Feed.Entry> shortened(
+            Feed.Entry entry, SearchStore.Refusal.Rejected rejection, Map<Feed.Stamp, Shortening> shortenings) {
+        return Optional.ofNullable(entry.source()).map(source -> {
+            Shortening shortening = shortenings.computeIfAbsent(
+                    new Feed.Stamp(entry.key(), entry.version()), _ -> new Shortening(source, rejection.reason()));
+            return new Feed.Entry(
+                    entry.key(),
+                    entry.version(),
+                    shortening.after(rejection.field()),
+                    shortening.reason(),
+                    entry.door());
+        });
     }
 
     /** A conflict is a success only if the version held is one that the shard has given out. */

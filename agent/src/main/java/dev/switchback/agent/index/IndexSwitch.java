@@ -47,7 +47,7 @@ final class IndexSwitch {
 
     IndexSwitch(Index index, Function<LayoutId, IndexWatch.Standing> standing) {
         this.guard = new AliasGuard(index, standing);
-        this.sideGuard = new SideAliasGuard(index);
+        this.sideGuard = new SideAliasGuard(index, standing);
         this.index = index;
         this.fence = index.feed(0);
     }

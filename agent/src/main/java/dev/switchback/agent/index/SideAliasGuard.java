@@ -1,5 +1,6 @@
 package dev.switchback.agent.index;
 
+import dev.switchback.agent.index.IndexWatch.Standing;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Feed;
@@ -7,10 +8,11 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the aliases of a layout that does not serve, such as one to try a rebuild, fail while it is suspended. */
+/** Has the aliases of a layout that does not serve, such as one to try a rebuild, fail while it is suspended or behind. */
 final class SideAliasGuard {
 
     private static final Logger LOG = LoggerFactory.getLogger(SideAliasGuard.class);
@@ -22,16 +24,25 @@ final class SideAliasGuard {
     private record Done(boolean shut, long dueAgainNanos) {}
 
     private final Index index;
+    private final Function<LayoutId, Standing> standing;
     private final Map<LayoutId, Done> last = new HashMap<>();
 
-    SideAliasGuard(Index index) {
+    SideAliasGuard(Index index, Function<LayoutId, Standing> standing) {
         this.index = index;
+        this.standing = standing;
     }
 
     /** It is not tried on a cluster that may hang, and its failure stops no switch. */
     void tend(Feed.Fence fence) {
         last.keySet().removeIf(id -> index.layout(id).isEmpty());
-        index.layouts().forEach(layout -> tend(layout, fence.barred().contains(layout.id())));
+        index.layouts().forEach(layout -> {
+            Standing now = standing.apply(layout.id());
+            boolean unfit = fence.barred().contains(layout.id()) || now == Standing.STALE;
+            // They open only on evidence, since another agent may have shut them.
+            if (unfit || now == Standing.CURRENT) {
+                tend(layout, unfit);
+            }
+        });
     }
 
     private void tend(IndexLayout layout, boolean shut) {

@@ -17,6 +17,7 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a courier does with documents that writers hand to it. */
 class IndexCourierTest {
@@ -129,6 +132,34 @@ class IndexCourierTest {
         adopting.courier(0, adopted).send(both);
         assertThat(bulks).containsExactly(List.of("a"), List.of("a", "b"));
         assertThat(misfits).singleElement().asString().contains("[b]", "rank");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', nullValues = "none", textBlock = """
+            size      | {"title":"a","size":"BAD","n":1.10}                 | {"title":"a","n":1.10}
+            size.raw  | {"title":"a","size":"BAD"}                          | {"title":"a"}
+            pay.gross | {"pay":[{"gross":"BAD","net":1},{"net":2}],"n":[1]} | {"pay":[{"net":1},{"net":2}],"n":[1]}
+            none      | {"title":"the longest of them","size":"BAD"}        | {"title":"the longest of them"}
+            none      | {"title":"BAD","size":"BAD","hidden":true}          | none
+            """)
+    void aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed(String named, String document, String kept) {
+        List<Object> misfits = new ArrayList<>();
+        List<String> landed = new ArrayList<>();
+        SearchStore picky = fake(SearchStore.class, Map.of("write", values -> {
+            String source = ((SearchStore.Document) ((List<?>) values[2]).getFirst()).source();
+            if (source != null && source.contains("BAD")) {
+                return Map.of(0, new SearchStore.Refusal.Rejected("it is bad", named));
+            }
+            landed.add(source);
+            return Map.of();
+        }));
+        Feed feed = fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1])));
+
+        IndexOutageTest.index(feed, picky, LAYOUT)
+                .courier(0, LAYOUT)
+                .send(List.of(new Feed.Entry(List.of("a"), new Version(new Epoch(1), 1), document, null, OPEN_DOOR)));
+        assertThat(landed).containsExactly(kept);
+        assertThat(misfits).last().asString().contains("it is bad");
     }
 
     private CompletableFuture<DataReply> write(String key, long door) {

@@ -123,10 +123,12 @@ public class IndexOutageTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     @Timeout(30)
-    void thoseOfALayoutThatDoesNotServeFailWhileItIsSuspended() throws InterruptedException {
-        AtomicReference<List<LayoutId>> barred = new AtomicReference<>(List.of(OLD));
+    void thoseOfALayoutThatDoesNotServeFailWhileItIsSuspendedOrBehind(boolean suspended) throws InterruptedException {
+        AtomicReference<List<LayoutId>> barred = new AtomicReference<>(suspended ? List.of(OLD) : List.of());
+        AtomicReference<Standing> ofOld = new AtomicReference<>(suspended ? Standing.UNSURE : Standing.STALE);
         Set<LayoutId> shut = new HashSet<>();
         Feed feed = fake(
                 Feed.class,
@@ -146,7 +148,7 @@ public class IndexOutageTest {
                         store,
                         SearchesTest.layout("old", OLD.value()),
                         SearchesTest.layout("new", NEW.id().value())),
-                _ -> Standing.UNSURE);
+                id -> id.equals(OLD) ? ofOld.get() : Standing.UNSURE);
 
         while (shut.isEmpty()) {
             switcher.switchSearches();
@@ -154,6 +156,10 @@ public class IndexOutageTest {
         }
         assertThat(shut).containsExactly(OLD);
         barred.set(List.of());
+        ofOld.set(Standing.UNSURE);
+        switcher.switchSearches();
+        assertThat(shut).containsExactly(OLD);
+        ofOld.set(Standing.CURRENT);
         switcher.switchSearches();
         assertThat(shut).isEmpty();
     }

@@ -165,7 +165,9 @@ class SearchVerificationIT extends SearchScenario {
         assertThat(refused("cutover").get("misfits").keys()).containsExactly("" + ANN, "" + BOB);
         assertThat(operator.run("misfits", migration).output()).contains(ANN + " ", BOB + " ", "recent_pay.gross");
         assertThat(searches.search(Searches.byId(BOB)).body()).contains("secret");
-        assertThat(nameIn(migration, BOB)).as("its earlier version").isEmpty();
+        assertThat(nameIn(migration, BOB))
+                .as("without the field that is rejected")
+                .hasSize(1);
 
         sql.run(update(ANN, history(2)));
         records.delete(BOB).expect(204);

@@ -37,8 +37,16 @@ public interface SearchStore {
         /** The index holds this higher version. */
         record Conflict(long held) implements Refusal {}
 
-        /** The mapping or a limit rejects it, and would again. The reason is free of the document's values. */
-        record Rejected(String reason) implements Refusal {}
+        /**
+         * The mapping or a limit rejects it, and would again. The reason is free of the document's values.
+         *
+         * @param field the path of the field at fault, with dots, if the store names one
+         */
+        record Rejected(String reason, @Nullable String field) implements Refusal {
+            public Rejected(String reason) {
+                this(reason, null);
+            }
+        }
     }
 
     /**

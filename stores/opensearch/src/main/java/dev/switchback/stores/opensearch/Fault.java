@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
@@ -35,6 +36,10 @@ record Fault(int status, JsonNode error) {
                     + "|unsupported_operation|query_shard|script)_exception",
             "exception: Missing value for field",
             "illegal_state_exception: .*(collapse|position data)"));
+
+    private static final Pattern NAMED_FIELD = Pattern.compile(
+            "(?:^failed to parse field |introduction of |mapping for |^Field |^mapper |field=)[\\[\"]([^]\"]*)[]\"]"
+                    + "(?: within \\[([^]]*)])?");
 
     /** The parts of a rejection that name fields and limits, and no value. */
     private static final Pattern SAFE_WORDS = Pattern.compile(String.join(
@@ -106,10 +111,19 @@ record Fault(int status, JsonNode error) {
         Matcher safe = SAFE_WORDS.matcher(reason);
         Matcher safeCause =
                 SAFE_WORDS.matcher(error.path("caused_by").path("reason").asString(""));
-        return Optional.of(new SearchStore.Refusal.Rejected(
-                safe.find()
-                        ? safe.group()
-                        : safeCause.find() ? safeCause.group() : "the index rejects it with " + type()));
+        String words = safe.find()
+                ? safe.group()
+                : safeCause.find() ? safeCause.group() : "the index rejects it with " + type();
+        return Optional.of(new SearchStore.Refusal.Rejected(words, fieldIn(words)));
+    }
+
+    private static @Nullable String fieldIn(String words) {
+        Matcher named = NAMED_FIELD.matcher(words);
+        if (!named.find()) {
+            return null;
+        }
+        String parent = named.group(2);
+        return parent == null || parent.equals("_doc") ? named.group(1) : parent + "." + named.group(1);
     }
 
     /**

@@ -95,6 +95,9 @@ class WritingTest extends OnAServer {
         Map<Integer, Refusal> refusals = store.write(layout, Doors.FIRST, documents);
         assertThat(refusals).containsOnlyKeys(1, 2, 3, 4, 5, 6, 7, 8, 9);
         assertThat(refusals.values()).allMatch(Refusal.Rejected.class::isInstance);
+        assertThat(List.of(1, 2, 3))
+                .map(place -> ((Refusal.Rejected) refusals.get(place)).field())
+                .containsExactly("age", "other", "team");
         assertThat(refusals.toString())
                 .doesNotContain("secret", "115, 101")
                 .contains("[age] of type [long]", "[other]", "field=\"team\"");

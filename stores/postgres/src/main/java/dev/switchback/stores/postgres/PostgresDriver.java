@@ -52,6 +52,7 @@ import dev.switchback.stores.postgres.plan.Orphans;
 import dev.switchback.stores.postgres.plan.Preview;
 import dev.switchback.stores.postgres.plan.Rehearsal;
 import dev.switchback.stores.postgres.plan.ReplicationCheck;
+import dev.switchback.stores.postgres.plan.Rereading;
 import dev.switchback.stores.postgres.plan.ReshapeOutline;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
@@ -207,7 +208,7 @@ public final class PostgresDriver implements StoreDriver {
         if (move != null) {
             ReplicationCheck.ofOurOwnTables(inspector, move.store());
         }
-        return new Amender(inspector, request).inspect();
+        return new Rereading(inspector, request).addTo(new Amender(inspector, request).inspect());
     }
 
     @Override

@@ -239,6 +239,11 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Whether its server is of that release of PostgreSQL, or of a later one. */
+    boolean hasRelease(int release) throws SQLException {
+        return Integer.parseInt(texts("SHOW server_version_num").getFirst()) / 10_000 >= release;
+    }
+
     List<String> tables() throws SQLException {
         return texts(
                 "SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE schemaname !~ '^(pg_|information_|switchback)' ORDER BY 1");

@@ -189,6 +189,16 @@ class FeedTest {
     }
 
     @Test
+    void aFailingDocumentKeepsTheFieldsThatCanBeMade() throws SQLException {
+        Indexed.attach(feed, 1, "SELECT id, 6 / (id - 3) AS share, NULL AS \"no%thing\" FROM record -- all", LAYOUT);
+        rig.database.write("UPDATE orders SET note = note WHERE id = 3");
+
+        Feed.Entry entry = feed.take(LAYOUT, 10).getFirst();
+        assertThat(entry.source()).isEqualTo("{\"id\":3,\"no%thing\":null}");
+        assertThat(entry.failure()).contains("division by zero");
+    }
+
+    @Test
     void aMisfitThatIsNotedAfterItsRecordHasBeenDeletedAndCollectedBlocksNothing() throws SQLException {
         attach(1);
         rig.database.write("UPDATE orders SET note = note WHERE id = 3");

@@ -80,7 +80,7 @@ class HiddenDependencyTest {
     void whatCouldChangeRecordsWithNoWriteCostsAVerification(String change, String words) throws SQLException {
         try (Rig rig = adopted().migrate(plan("label", "pure(label)", null))) {
             rig.database.alter(change);
-            assertThat(rig.mirror().faults())
+            assertThat(rig.readmitIfOwed().mirror().faults())
                     .extracting(Blocker::message)
                     .containsExactly("since verification began, " + words);
             assertThatThrownBy(rig::contract).hasMessageContaining("nothing was dropped");

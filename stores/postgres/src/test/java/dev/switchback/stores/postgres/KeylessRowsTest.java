@@ -43,8 +43,7 @@ class KeylessRowsTest {
     @EnumSource
     void aRuleThatWasNeverValidatedIsNoProof(Way way) throws SQLException {
         try (Migrating run = way.adopt(SCHEMA + KEYLESS, PLAN)) {
-            assumeTrue(
-                    Integer.parseInt(run.old().texts("SHOW server_version_num").getFirst()) >= 180_000);
+            assumeTrue(run.old().hasRelease(18));
             run.old().alter("ALTER TABLE tickets ADD NOT NULL agent NOT VALID");
 
             assertThatThrownBy(run::start).hasMessageContaining("null record key");

@@ -154,7 +154,7 @@ final class MoveRig implements AutoCloseable {
                 false);
         old.alter(afterDesigning);
         slicing = slicing.towards(move.design().slicing());
-        shapedAt = epoch.next();
+        shapedAt = nextEpoch();
         added = layout.successor(LayoutId.addedAt(shapedAt), plan);
         stage = MigrationOrders.Stage.MIRRORING;
         raise();
@@ -235,7 +235,7 @@ final class MoveRig implements AutoCloseable {
         stage = null;
         boots = null;
         paused = true;
-        shapedAt = epoch.next();
+        shapedAt = nextEpoch();
         return raise().awaitRoutes();
     }
 
@@ -417,7 +417,11 @@ final class MoveRig implements AutoCloseable {
         Inspection.Amended found =
                 driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
         added = found.layout();
-        amendment = new Amendment(found.follows() + 1, found.structures());
+        Epoch least = amendment == null ? null : amendment.leastEpoch();
+        if (found.changes().contains(Amendment.REREADS)) {
+            least = nextEpoch();
+        }
+        amendment = new Amendment(found.follows() + 1, found.structures(), least);
         return this;
     }
 
@@ -473,7 +477,7 @@ final class MoveRig implements AutoCloseable {
         layout = added;
         stage = null;
         boots = null;
-        shapedAt = epoch.next();
+        shapedAt = nextEpoch();
         return raise().awaitRoutes();
     }
 
@@ -652,8 +656,13 @@ final class MoveRig implements AutoCloseable {
         }
     }
 
+    private Epoch nextEpoch() {
+        Epoch least = amendment == null ? null : amendment.leastEpoch();
+        return (least != null && least.isAfter(epoch) ? least : epoch).next();
+    }
+
     private MoveRig raise() {
-        epoch = epoch.next();
+        epoch = nextEpoch();
         publish(DatasetOrders.Stage.ACTIVE);
         return this;
     }

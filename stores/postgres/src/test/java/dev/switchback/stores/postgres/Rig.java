@@ -30,6 +30,8 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.postgres.codegen.LeastEpoch;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -203,7 +205,21 @@ final class Rig implements AutoCloseable {
         while (values.carrySome()) {
             // A chunk at a time.
         }
-        return this;
+        return readmitIfOwed();
+    }
+
+    /** What follows by itself where records have come to read differently. */
+    Rig readmitIfOwed() {
+        try (Session session = site().server().brief()) {
+            if (LeastEpoch.doTagsStand(session, site().names())
+                    && !session.isTrue(site().names().scope().fill("SELECT EXISTS (TABLE ${state}.overhauls)"))) {
+                return this;
+            }
+        }
+        if (lookUnder(orders).admitted()) {
+            follow();
+        }
+        return readmit();
     }
 
     /** Leaves the values that were there before for later. */
@@ -247,7 +263,10 @@ final class Rig implements AutoCloseable {
         ShardFacts facts = lookUnder(orders);
         assertThat(facts.admitted()).isFalse();
         boot = facts.boot();
-        return order(Stage.ACTIVE, null, layout);
+        MigrationOrders running = orders.migration();
+        boolean isCutOver =
+                running != null && facts.routes().getFirst().authority().equals(next.id());
+        return order(Stage.ACTIVE, running == null ? null : running.stage(), isCutOver ? next : layout);
     }
 
     /** The same during a migration that has not been cut over. */

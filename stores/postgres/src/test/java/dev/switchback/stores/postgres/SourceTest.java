@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.search.IndexPlan;
@@ -49,6 +50,23 @@ class SourceTest {
             rig.database.alter(statement);
             assertThat(source.unchanged()).isFalse();
             assertThat(source.look(PLAN).orElseThrow().change()).isEqualTo(change);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"boxes", "lids"})
+    void soDoesAnotherExpressionOfAVirtualColumn(String table) throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}"))) {
+            assumeTrue(rig.database.hasRelease(18));
+            rig.database.alter("ALTER TABLE " + table + " ADD twice integer GENERATED ALWAYS AS (id * 2) VIRTUAL");
+            Source source = Indexed.feed(rig.adopt(), PLAN.document()).source(Indexed.LAYOUT);
+            source.look(PLAN).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+            assertThat(source.unchanged()).isTrue();
+
+            rig.database.alter("ALTER TABLE " + table + " ALTER twice SET EXPRESSION AS (id * 3)");
+            assertThat(source.unchanged()).isFalse();
+            assertThat(source.look(PLAN).orElseThrow().change()).isEqualTo(Change.ALL);
+            rig.followToOtherFields();
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
@@ -22,6 +23,12 @@ public record LeastEpoch(Blueprint blueprint) {
                 : 0;
     }
 
+    /** Whether a record that has the same version as before also reads the same. An earlier release's functions cannot tell. */
+    public static boolean doTagsStand(Session session, Names names) {
+        return Errors.unlessUndefined(
+                true, () -> session.isTrue("SELECT " + names.code() + ".tags_stand()"), () -> true);
+    }
+
     /** A condition, on the views in that schema. */
     private static String awaited(Scope scope, String code) {
         return scope.with("views", code).render(TEMPLATES + "awaited");
@@ -30,7 +37,10 @@ public record LeastEpoch(Blueprint blueprint) {
     String functions() {
         List<String> watched = blueprint.next() == null ? blueprint.tableNames() : List.of();
         Scope base = blueprint.scope();
-        Scope scope = base.with("watched", Sql.textArray(watched)).with("formsHome", base.render("codegen/forms#home"));
+        Scope scope = base.with("watched", Sql.textArray(watched))
+                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("hasOneLayout", blueprint.next() == null)
+                .with("formsHome", base.render("codegen/forms#home"));
         return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions");
     }
 
@@ -47,18 +57,19 @@ public record LeastEpoch(Blueprint blueprint) {
     String onActivation() {
         Layout next = blueprint.next();
         Move move = blueprint.move();
-        Scope scope = blueprint.scope();
+        Scope scope = blueprint
+                .scope()
+                .with("fieldNames", Sql.textArray(Table.names(fields())))
+                .with(
+                        "fieldTypes",
+                        Sql.textArray(
+                                fields().stream().map(Table.Column::baseType).toList()));
         return next == null
-                ? scope.with("fieldNames", Sql.textArray(Table.names(fields())))
-                        .with(
-                                "fieldTypes",
-                                Sql.textArray(fields().stream()
-                                        .map(Table.Column::baseType)
-                                        .toList()))
-                        .render(TEMPLATES + "with_one_layout")
+                ? scope.render(TEMPLATES + "with_one_layout")
                 : scope.with("layout", next.id())
                         .with("awaited", awaited(scope, scope.get("oldCode")))
-                        .with("designed", move == null ? 0 : move.transplant().leastEpoch())
+                        .with("splitting", move == null)
+                        .with("designed", move == null ? 0 : move.leastEpoch())
                         .render(TEMPLATES + "with_two_layouts");
     }
 

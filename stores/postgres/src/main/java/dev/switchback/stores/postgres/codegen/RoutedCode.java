@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
+import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
@@ -79,8 +80,14 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
     /** What the functions for a set and those for one record have in common. */
     private Scope shared() {
         Blueprint.Migration migration = blueprint.migration();
-        Scope scope = blueprint.scope().with("shownEpoch", new LeastEpoch(blueprint).shown());
-        return scope.with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+        Move move = blueprint.move();
+        // Only in a move can the least epoch be ahead of the fences, and so of what a write stores.
+        Scope scope = blueprint
+                .scope()
+                .with("shownEpoch", new LeastEpoch(blueprint).shown())
+                .with("amendedEpoch", move == null ? 0 : move.leastEpoch());
+        return scope.with("showAmendedEpoch", move == null ? "" : scope.render("codegen/one_record#show_amended_epoch"))
+                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                 .with(
                         "loadNew",
                         migration == null
@@ -104,7 +111,6 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                                                         .slicing()
                                                                         .keyColumns()))
                                         .render("codegen/routed#gives_record"))
-                .with("tags", scope.render("codegen/routed#tags"))
                 .with(
                         "epochOfK",
                         blueprint.move() != null
@@ -120,7 +126,8 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("writersEpoch", writersEpoch)
                 .with("readersEpoch", readersEpoch)
                 .with("fence", fence);
-        return scope.with("outcome", named.render("codegen/routed#outcome"))
+        return scope.with("tags", named.render("codegen/routed#tags"))
+                .with("outcome", named.render("codegen/routed#outcome"))
                 .with("writeIsStale", named.render("codegen/routed#write_is_stale"))
                 .with("readIsStale", named.render("codegen/routed#read_is_stale"));
     }

@@ -114,9 +114,7 @@ public record FeedInstaller(Site site) {
     public Feed.Sample sample(Session session, IndexPlan plan) {
         Installed installed = Installed.require(session, site.names());
         session.begin("");
-        List<Table.Column> fields =
-                Table.require(session, site.names().code() + ".shown").columns();
-        Probe probe = Probe.overRecord(session, site.names(), "document", fields, plan.document());
+        Probe probe = probe(session, plan);
         probe.uses().stream().map(Probe.Use::table).findFirst().ifPresent(table -> {
             throw ProblemException.refused(
                     "bad_document",
@@ -163,6 +161,12 @@ public record FeedInstaller(Site site) {
                         .forEach(each));
     }
 
+    private Probe probe(Session session, IndexPlan plan) {
+        List<Table.Column> fields =
+                Table.require(session, site.names().code() + ".shown").columns();
+        return Probe.overRecord(session, site.names(), "document", fields, plan.document());
+    }
+
     /** Creates the schema if need be, and gives the values for its templates. */
     private Scope prepare(Session session) {
         Keys.useOwnOperators(session, site.names(), List.of());
@@ -196,6 +200,10 @@ public record FeedInstaller(Site site) {
                 .with(
                         "systemClasses",
                         Sql.list(Errors.SYSTEM_CLASSES.stream().sorted().toList(), Sql::literal))
+                .with(
+                        "documentFields",
+                        Sql.textArray(Table.names(probe(session, plan).columns())))
+                .with("queryText", Sql.literal("\n" + plan.document() + "\n"))
                 .with("keysAsked", scope.render("index/feed#keys_asked"))
                 .render("index/feed#documents"));
     }

@@ -118,6 +118,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
             case "code" -> Optional.of("a function or a type that the document uses has changed");
             case "hidden" -> Optional.of("documents have been made from more than their records");
             case "label" -> Optional.of("a value of an enum has been renamed");
+            case "expression" -> Optional.of("a virtual column has been given another expression");
             case "partition" -> Optional.of("a partition has been detached or dropped");
             case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
             case "fields" ->

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Amendment;
@@ -38,6 +39,12 @@ public record Move(
                 migration.layout(),
                 Objects.requireNonNull(migration.move()).design(),
                 migration.amendment());
+    }
+
+    /** With which both stores show a version. */
+    public long leastEpoch() {
+        Epoch amended = amendment == null ? null : amendment.leastEpoch();
+        return Math.max(transplant().leastEpoch(), amended == null ? 0 : amended.value());
     }
 
     public Transplant transplant() {

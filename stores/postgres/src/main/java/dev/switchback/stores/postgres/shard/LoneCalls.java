@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of one_record.sql. A call gives nothing, and has done nothing, where an earlier release's are still in place. */
 final class LoneCalls {
+    private static final int OWN_PARTS = 4;
+
     private static final String UNDEFINED_FUNCTION = "42883";
 
     /** Each call that finds no function leaves an error in the server's log. */
@@ -63,11 +65,18 @@ final class LoneCalls {
                     HandedDocuments.read(row, key.size(), version));
         }
 
+        /** After its parts comes the epoch that is stored, if the client is shown a later one. */
         private static @Nullable OwnParcel own(ResultSet row, List<String> key, Version version) throws SQLException {
-            Array parts = row.getArray("parcel");
-            return parts == null
-                    ? null
-                    : new OwnParcel(key, version, new Parcel(1, Arrays.asList((@Nullable String[]) parts.getArray())));
+            Array array = row.getArray("parcel");
+            if (array == null) {
+                return null;
+            }
+            List<@Nullable String> parts = Arrays.asList((@Nullable String[]) array.getArray());
+            Epoch stored = parts.size() > OWN_PARTS
+                    ? new Epoch(Long.parseLong(String.valueOf(parts.getLast())))
+                    : version.epoch();
+            return new OwnParcel(
+                    key, new Version(stored, version.counter()), new Parcel(1, parts.subList(0, OWN_PARTS)));
         }
     }
 

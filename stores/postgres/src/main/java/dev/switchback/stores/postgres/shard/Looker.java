@@ -144,6 +144,7 @@ public record Looker(Site site) {
                                                                         migration.layout())
                                                                 .holdsUpAnUpgradeOf(stamp)))
                                 || Arrivals.areDue(session, site.names())
+                                || new OwedEpoch(site).isDue(session)
                                 || new Spellings(session, site.names()).callForRefit()
                         : (seen.outdated()
                                         || stamp.isOfEarlierRelease()

@@ -22,7 +22,7 @@ record OwedEpoch(Site site) {
         }
         if (installed != null
                 && installed.admitted()
-                && installed.expansion() == null
+                && !installed.moving()
                 && attempt.stillOrdered().getAsBoolean()) {
             site.stepFrom(
                     installed,

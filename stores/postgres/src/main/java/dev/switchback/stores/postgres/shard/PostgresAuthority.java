@@ -102,6 +102,10 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers read(List<Operation> gets) {
+        return new ConditionalReads(site).around(gets, () -> readRecords(gets));
+    }
+
+    private Answers readRecords(List<Operation> gets) {
         if (gets.size() == 1 && lone.areInstalled()) {
             Optional<LoneCalls.Answer> answer = ReplyLimit.within(
                     site.server(),

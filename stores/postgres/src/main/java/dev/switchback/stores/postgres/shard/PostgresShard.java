@@ -64,11 +64,11 @@ public record PostgresShard(Site site, Supplier<List<Site>> store) implements Sh
         Runnable step = () -> new Installer(site, store, orders, attempt).apply();
         if (orders.migration() == null) {
             site.server().routineSteps().inTurn(step);
-            new OwedEpoch(site).askIfDue(attempt);
         } else {
             amendBeforeAReadmit(orders, orders.migration(), attempt);
             step.run();
         }
+        new OwedEpoch(site).askIfDue(attempt);
     }
 
     /** The disk may be from before the amendment, and must not serve without its rules. A rollback overtakes this. */

@@ -1,13 +1,15 @@
--- What decides how a dataset's records read, other than its rows: their fields, the labels and members of its types, and the
--- partitions of its tables. After a change to one, the shard owes its records a fresh epoch, as in least_epoch.sql.
+-- What decides how a dataset's records read, other than its rows: their fields, the labels and members of its types, the
+-- expressions of its virtual columns, and the partitions of its tables. After a change to one, the shard owes its records a fresh epoch, as in least_epoch.sql.
 --
 -- These statements are routine, and some wait for no writer. So the shard goes on serving, and asks only when the wait will be short.
+-- Until then no tag of a conditional request matches. A move gets its epoch from amend. In a migration the rows of a
+-- partition are carried, and so get versions of their own.
 
 -- name: functions
 CREATE VIEW ${code}.altered_forms AS
   WITH RECURSIVE tree(top, id, joined_by) AS (
-    SELECT to_regclass(name)::oid, to_regclass(name)::oid, NULL::text FROM unnest(${watched}) name
-    UNION ALL SELECT top, inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = id),
+    SELECT to_regclass(name)::oid, to_regclass(name)::oid, NULL::text FROM unnest(${tables}) name
+    UNION ALL SELECT top, inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = id AND ${hasOneLayout}),
   used(id) AS (
     SELECT atttypid FROM tree JOIN pg_attribute ON attrelid = id AND id = top AND attnum > 0 AND atttypid >= 16384
     UNION
@@ -20,12 +22,16 @@ CREATE VIEW ${code}.altered_forms AS
       || ARRAY(SELECT string_agg(attnum || ' ' || attname::text COLLATE "default", ',' ORDER BY attnum) FROM pg_attribute
                WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0)
     FROM used
-    UNION ALL SELECT 'table', id, ARRAY[top::text] FROM tree WHERE id = top AND (SELECT relkind FROM pg_class WHERE oid = id) = 'p'
+    UNION ALL
+    SELECT 'expressions', id, ARRAY(SELECT d.oid::text FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+                                    WHERE attrelid = id AND attgenerated = 'v' ORDER BY attnum)
+    FROM tree WHERE id = top
+    UNION ALL SELECT 'table', id, ARRAY[top::text] FROM tree WHERE id = top AND ${hasOneLayout} AND (SELECT relkind FROM pg_class WHERE oid = id) = 'p'
     UNION ALL SELECT 'partition', id, ARRAY[top::text, joined_by] FROM tree WHERE id <> top)
   SELECT kind, id, now.form, (CASE
     WHEN was.home <> ${formsHome} THEN false
     -- An added label is in no record yet.
-    WHEN kind = 'type' THEN NOT was.form <@ now.form
+    WHEN kind IN ('type', 'expressions') THEN NOT was.form <@ now.form
     WHEN kind = 'table' THEN false
     -- The root's records have gone with it, and need no version.
     WHEN now.form IS NULL THEN was.form[1]::oid IS DISTINCT FROM to_regclass(${rootName})::oid
@@ -58,6 +64,15 @@ BEGIN
     FROM unnest(_types) type, LATERAL (SELECT to_regtype(type)::oid) t(id)))),
   noted AS (INSERT INTO ${state}.forms SELECT kind, 0, form FROM now ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form)
   INSERT INTO ${state}.forms SELECT 'owed', 0, '{}' FROM now JOIN ${state}.forms was USING (kind) WHERE was.form <> now.form LIMIT 1 ON CONFLICT DO NOTHING;
+END $switchback$;
+
+-- Whether a record that has the same version as before also reads the same.
+CREATE FUNCTION ${code}.tags_stand() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed') THEN false
+              WHEN EXISTS (SELECT FROM ${state}.forms WHERE id <> 0)
+                THEN NOT EXISTS (SELECT FROM ${code}.altered_forms WHERE changes_records)
+              ELSE true END;
 END $switchback$;
 
 -- name: owed

@@ -1,6 +1,6 @@
 -- TRUNCATE, an ALTER TABLE that computes a column anew, and the statements of forms.sql change records and name none. Raising each one's
 -- version would take longer than they do. So the shard asks for a fresh epoch, as after a restart, and from then on shows no version
--- with an earlier one. This is only for a dataset with one layout: a migration refuses the first two.
+-- with an earlier one. A migration refuses the first two.
 
 -- name: functions
 -- VACUUM FULL gives a table other files, and SET DEFAULT alters a column. Only a rewrite of the column does both. It waits for no lock.
@@ -96,19 +96,31 @@ EXISTS (SELECT FROM ${views}.altered_columns WHERE has_new_values) OR EXISTS (SE
   OR EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed') OR EXISTS (SELECT FROM ${state}.overhauls)
 
 -- name: with_one_layout
+-- A migration notes no columns. Its end may bring other fields, and has had an epoch of its own.
+DELETE FROM ${state}.forms WHERE kind IN ('field names', 'field types') AND NOT EXISTS (SELECT FROM ${state}.columns);
 SELECT ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
 
 -- name: with_two_layouts
--- The new layout's epoch is as fresh as a readmit's. Both stores of a move must show the same versions, so each takes the design's.
+-- The new layout's epoch is as fresh as a readmit's. Both stores of a move must show the same versions, so each takes the design's,
+-- or an amendment's.
 DO $switchback$ BEGIN
-  -- By the views, since the earlier functions' text now names the new ones.
-  IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN
-    INSERT INTO ${state}.overhauls SELECT WHERE ${awaited};
+  IF EXISTS (SELECT FROM ${state}.columns) THEN
+    -- The migration begins. By the views, since the earlier functions' text now names the new ones.
+    IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN
+      INSERT INTO ${state}.overhauls SELECT WHERE ${awaited};
+    END IF;
+    PERFORM ${code}.raise_least_epoch(${layout});
+    DELETE FROM ${state}.columns;
+    DELETE FROM ${state}.forms;
   END IF;
-  PERFORM ${code}.raise_least_epoch(${layout});
-  DELETE FROM ${state}.columns;
-  DELETE FROM ${state}.forms;
   UPDATE ${state}.least_epoch SET epoch = ${designed} WHERE epoch < ${designed};
+  IF FOUND THEN
+    DELETE FROM ${state}.forms;
+  END IF;
+  PERFORM ${code}.note_forms();
+  IF ${splitting} THEN
+    PERFORM ${code}.note_record(${fieldNames}, ${fieldTypes});
+  END IF;
 END $switchback$;
 
 -- name: held

@@ -127,6 +127,7 @@ ${requireNoLoadSince}
 ${requireRoom}
 ${handOver}
 ${leave}
+${showAmendedEpoch}
   RETURN _answer;
 END $switchback$;
 
@@ -185,6 +186,13 @@ PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names O
     ${pinAgain}
     _after := (${code}.load_mirrored(ARRAY[k], ARRAY[_after]))[1];
     SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM ${state}.versions t WHERE ${versionMatches};
+  END IF;
+
+-- name: show_amended_epoch
+  IF _answer.epoch < ${amendedEpoch} THEN
+    -- The other store must get the version as it is stored.
+    _answer.parcel := CASE WHEN _answer.parcel IS NOT NULL THEN _answer.parcel || _answer.epoch::text END;
+    _answer.epoch := ${amendedEpoch};
   END IF;
 
 -- name: decide

@@ -129,7 +129,7 @@ ${afterMirror}
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
-      SELECT ROW((a).n, (a).outcome, v.epoch, v.counter, to_json(r)::text, NULL)::${code}.result
+      SELECT ROW((a).n, (a).outcome, greatest(v.epoch, ${amendedEpoch}), v.counter, to_json(r)::text, NULL)::${code}.result
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
            LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v);
     IF _deferred IS NOT NULL AND _atomic THEN
@@ -147,7 +147,7 @@ ${afterMirror}
   IF _unfinished IS NOT NULL THEN
     _ignored := ${code}.fire_deferred(_deferred);
     RETURN QUERY
-      SELECT u.n, u.outcome, coalesce(v.epoch, u.epoch), coalesce(v.counter, u.counter), coalesce(v.record, u.record), NULL::text[]
+      SELECT u.n, u.outcome, greatest(v.epoch, u.epoch), coalesce(v.counter, u.counter), coalesce(v.record, u.record), NULL::text[]
       FROM unnest(_unfinished) u
       LEFT JOIN (SELECT ${keyNames}, max(n) AS n FROM unnest(_asked) GROUP BY ${keyNames}) k USING (n)
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${loadOld})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
@@ -265,7 +265,8 @@ ${query}
 ) q WHERE ${matches} OFFSET 0)
 
 -- name: tags
-ARRAY['*', concat(${shownEpoch}, '.', coalesce(v.counter, 0))]
+ARRAY['*', CASE WHEN array_remove(${asked}if_match || ${asked}if_none_match, '*') <> '{}' AND ${code}.tags_stand()
+                THEN concat(${shownEpoch}, '.', coalesce(v.counter, 0)) END]
 
 -- name: outcome
 -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.

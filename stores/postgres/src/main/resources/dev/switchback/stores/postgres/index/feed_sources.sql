@@ -92,8 +92,12 @@ UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
   WHEN EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN '{}'::jsonb ELSE '{"run": "earlier"}' END;
 
 -- name: now
--- With the dataset's own layout, so that a contract counts as a change unless it says otherwise.
-(${feed}.source(l.layout) || jsonb_build_object('layout', (SELECT s.layout FROM ${state}.state s)))
+-- With the dataset's own layout, so that a contract counts as a change unless it says otherwise. And with the
+-- expressions of its virtual columns, which change every record with no rewrite.
+(${feed}.source(l.layout) || jsonb_build_object('layout', (SELECT s.layout FROM ${state}.state s)) || (
+  SELECT coalesce(jsonb_object_agg(concat_ws(' ', 'expression', attrelid, attnum), d.oid::text), '{}')
+  FROM ${state}.state s, unnest(s.tables) name JOIN pg_attribute ON attrelid = to_regclass(name) AND attgenerated = 'v'
+  JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)))
 
 -- name: at_contract
 -- ${matched} is the new layout if the contract changes no record, and otherwise the old.
