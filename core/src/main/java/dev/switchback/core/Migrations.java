@@ -52,7 +52,7 @@ final class Migrations {
                 .migrating(plan.migration())
                 .filter(Reattachments::isAwaited)
                 .isPresent()) {
-            return Reattachments.start(draft, draft.state().dataset(plan.dataset()), start, findings);
+            return Reattachments.start(draft, draft.state().dataset(plan.dataset()), start, directSql, findings);
         }
         if (started.isPresent()) {
             return Commands.alreadySo(

@@ -9,6 +9,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.DirectSql;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ final class Reattachments {
         return dataset.isIn(MigrationOrders.Stage.DETACHED) || dataset.running().detachAgain() != null;
     }
 
-    static Outcome start(Draft draft, Dataset dataset, Command.Start start, @Nullable Findings findings) {
+    static Outcome start(
+            Draft draft, Dataset dataset, Command.Start start, DirectSql directSql, @Nullable Findings findings) {
         Migration migration = dataset.running().withPace(start.paused(), start.throttle());
         String message = "attaching store " + start.plan().store() + " again, to catch up and be verified"
                 + (start.paused() ? ", paused" : "");
@@ -44,7 +46,8 @@ final class Reattachments {
         blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));
         Gates.require(blockers);
         Outcome.Question question = new Outcome.InspectReattach(
-                Inspection.OfReattach.of(dataset.name(), dataset.store(), migration.orders()));
+                Inspection.OfReattach.of(dataset.name(), dataset.store(), migration.orders())
+                        .under(directSql));
         return Commands.onceAnswered(
                 question, findings, _ -> Commands.changed(message, attach(draft, dataset, migration, null)));
     }

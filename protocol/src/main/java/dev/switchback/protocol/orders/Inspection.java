@@ -3,6 +3,7 @@ package dev.switchback.protocol.orders;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -57,11 +58,18 @@ public final class Inspection {
             String dataset,
             StoreSpec store,
             MoveOrders move,
-            @Nullable Amendment amendment) {
+            @Nullable Amendment amendment,
+            @Nullable DirectSql directSql) {
         public static final String PATH = "/v1/inspect/reattach";
 
+        /** Also asks for those who may have begun to bypass the port while the old store was alone. */
+        public OfReattach under(DirectSql terms) {
+            return new OfReattach(dataset, store, move, amendment, move.design().portOnly() ? terms : null);
+        }
+
         public static OfReattach of(String dataset, StoreSpec store, MigrationOrders migration) {
-            return new OfReattach(dataset, store, Objects.requireNonNull(migration.move()), migration.amendment());
+            return new OfReattach(
+                    dataset, store, Objects.requireNonNull(migration.move()), migration.amendment(), null);
         }
     }
 

@@ -28,6 +28,8 @@ public record DatasetRoutes(
     }
 
     /**
+     * A layout, and where it is.
+     *
      * @param name goes in the {@code Switchback-Layout} header
      * @param abandoned its store was detached with no wait for it, and may never answer
      */

@@ -34,6 +34,21 @@ public record ShardUrl(
                 parts.group(1), parts.group(2), Objects.requireNonNullElse(parts.group(3), ""), parts.group(4));
     }
 
+    /**
+     * The way past a pooler, for the SQL port, which needs sessions of its own. The setting {@code direct} gives it, as
+     * {@code HOST:PORT} or {@code HOST:PORT/DATABASE}.
+     */
+    public ShardUrl direct() {
+        String direct = settings().get("direct");
+        if (direct == null) {
+            return this;
+        }
+        int slash = direct.indexOf('/');
+        return slash < 0
+                ? new ShardUrl(user, direct, path, query)
+                : new ShardUrl(user, direct.substring(0, slash), direct.substring(slash), query);
+    }
+
     /** As for libpq, a URL that names none means the user's. */
     public String database() {
         return decoded(path.length() > 1 ? path.substring(1) : Objects.requireNonNullElse(user, ""));

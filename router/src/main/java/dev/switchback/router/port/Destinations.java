@@ -53,7 +53,7 @@ final class Destinations {
     }
 
     private Destination.Server serverAt(String text) {
-        ShardUrl url = ShardUrl.parse(text);
+        ShardUrl url = ShardUrl.parse(text).direct();
         Map<String, String> settings = url.settings();
         List<Destination.Host> hosts =
                 Stream.of(url.hosts().split(",")).map(Destinations::host).toList();

@@ -71,7 +71,8 @@ final class FakeCluster implements Cluster {
                         new StoreSpec(
                                 "wide",
                                 Stream.of("a", "b")
-                                        .map(host -> "postgresql://sb@" + host + "/shop")
+                                        .map(host ->
+                                                "postgresql://sb@pooler/" + host + "?direct=" + host + ":5433/shop")
                                         .toList()));
         return new RoutingTable(1, Map.of("orders", orders), Map.of(), Map.of(), List.of(), stores, null);
     }

@@ -53,6 +53,12 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aShardBehindAPoolerIsReachedAtItsDirectAddress() {
+        assertThat(databases.named("orders.1.wide").destination().server())
+                .isEqualTo(new Destination.Server(List.of(new Destination.Host("b", 5433)), "shop", "prefer", ""));
+    }
+
+    @Test
     void aClosedStoreIsWaitedForUnlessTheNamePinsItOrACanarySplitsTheLink() {
         assertThat(enter("orders.0of2", true, false)).isNull();
         assertThat(enter("orders.0of2.main", true, false).mode()).isEqualTo(Entry.Mode.OLD);

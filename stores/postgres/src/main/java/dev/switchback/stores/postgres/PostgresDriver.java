@@ -1,6 +1,8 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.operator.Misfits;
@@ -12,6 +14,7 @@ import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.search.IndexInspection;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -214,6 +217,15 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public void requireFit(Inspection.OfReattach request) {
         newStoreCheck(request).ofEveryShard();
+        DirectSql terms = request.directSql();
+        if (terms != null) {
+            List<Blocker> writers = new DirectWriters(
+                            inspector(request.dataset(), null), request.store(), Names.of(request.dataset()))
+                    .against(terms);
+            if (!writers.isEmpty()) {
+                throw new ProblemException(Problem.refused(writers));
+            }
+        }
     }
 
     private NewStoreCheck newStoreCheck(Inspection.OfReattach request) {

@@ -20,6 +20,24 @@ import org.junit.jupiter.api.Test;
 
 /** A routed or wrapped write of one dataset, which cascades into another that is moving. */
 class CrossDatasetWriteTest {
+    /** A rig moves one dataset, so these stand in for the trigger and the await_carried of another move. */
+    private static final String MOVE_THAT_IS_BEHIND = """
+            CREATE SCHEMA other;
+            CREATE TABLE other.behind AS SELECT true;
+            CREATE FUNCTION other.await_carried(bigint) RETURNS void LANGUAGE plpgsql AS $$
+            BEGIN
+              IF EXISTS (TABLE other.behind) AND pg_xact_status($1::text::xid8) = 'committed' THEN
+                RAISE SQLSTATE 'SB503';
+              END IF;
+            END $$;
+            CREATE FUNCTION other.capture() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN
+              PERFORM set_config('%s', 'other', true);
+              RAISE WARNING USING ERRCODE = '%s', SCHEMA = 'other', DETAIL = pg_current_xact_id();
+              RETURN NULL;
+            END $$;
+            """.formatted(SqlTicket.REACHED, OtherMoves.CODE);
+
     @Test
     void itIsAcknowledgedOnlyOnceBothOfThatDatasetsStoresHaveIt() throws SQLException {
         try (MoveRig move = new MoveRig("""
@@ -99,7 +117,24 @@ class CrossDatasetWriteTest {
         }
     }
 
-    /** A rig moves one dataset, so the leave's trigger and await_carried stand in for those of its own move. */
+    @Test
+    void aWriteWhoseLandingInTheNewStoreReachesAMoveThatIsBehindWaitsToo() throws SQLException {
+        try (MoveRig move = new MoveRig(
+                        "CREATE TABLE people (id integer PRIMARY KEY); INSERT INTO people VALUES (1), (2)",
+                        Json.MAPPER.readTree("{\"people\": [\"id\"]}"))
+                .start()
+                .fill()) {
+            Database next = move.next.getFirst();
+            next.alter(MOVE_THAT_IS_BEHIND
+                    + "CREATE TRIGGER capture AFTER DELETE ON people FOR EACH ROW EXECUTE FUNCTION other.capture()");
+
+            assertUnknown(move.send(Kind.DELETE, "1", null));
+
+            next.alter("DELETE FROM other.behind");
+            move.awaitUntil(() -> move.send(Kind.DELETE, "2", null) instanceof DataReply.Served);
+        }
+    }
+
     private static MoveRig cutOverBesideAMoveThatIsBehind() throws SQLException {
         MoveRig move = new MoveRig(
                 """
@@ -107,22 +142,9 @@ class CrossDatasetWriteTest {
                 CREATE TABLE leave (person integer PRIMARY KEY REFERENCES people ON DELETE CASCADE);
                 INSERT INTO people VALUES (1), (2), (3), (4);
                 INSERT INTO leave VALUES (1), (2), (4);
-                CREATE SCHEMA other;
-                CREATE TABLE other.behind AS SELECT true;
-                CREATE FUNCTION other.await_carried(bigint) RETURNS void LANGUAGE plpgsql AS $$
-                BEGIN
-                  IF EXISTS (TABLE other.behind) AND pg_xact_status($1::text::xid8) = 'committed' THEN
-                    RAISE SQLSTATE 'SB503';
-                  END IF;
-                END $$;
-                CREATE FUNCTION other.capture() RETURNS trigger LANGUAGE plpgsql AS $$
-                BEGIN
-                  PERFORM set_config('%s', 'other', true);
-                  RAISE WARNING USING ERRCODE = '%s', SCHEMA = 'other', DETAIL = pg_current_xact_id();
-                  RETURN NULL;
-                END $$;
-                CREATE TRIGGER capture AFTER DELETE ON leave FOR EACH ROW EXECUTE FUNCTION other.capture()
-                """.formatted(SqlTicket.REACHED, OtherMoves.CODE), Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
+                """ + MOVE_THAT_IS_BEHIND
+                        + "CREATE TRIGGER capture AFTER DELETE ON leave FOR EACH ROW EXECUTE FUNCTION other.capture()",
+                Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
         return move.start().fill().cutOver().awaitMark();
     }
 

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static dev.switchback.stores.postgres.GateTest.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -44,6 +45,7 @@ class DirectSqlTest {
 
             move.old.write("UPDATE people SET n = 1 WHERE id = 1");
             assertThat(move.old.texts("SELECT n FROM people ORDER BY id")).containsExactly("1", "2");
+            assertThatThrownBy(move::inspectReattach).hasMessageContaining("application (PostgreSQL JDBC Driver)");
         }
     }
 

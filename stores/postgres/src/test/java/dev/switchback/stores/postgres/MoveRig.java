@@ -27,6 +27,7 @@ import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
@@ -254,7 +255,8 @@ final class MoveRig implements AutoCloseable {
 
     /** What {@code start} asks before it attaches the new store again. */
     void inspectReattach() {
-        driver.requireFit(new Inspection.OfReattach(Fixtures.DATASET, store, move, amendment));
+        driver.requireFit(
+                new Inspection.OfReattach(Fixtures.DATASET, store, move, amendment, null).under(DirectSql.REFUSED));
     }
 
     MoveRig attachAgain() {

@@ -90,15 +90,12 @@ BEGIN
         PERFORM ${code}.tell_port(json_build_object('layout', (SELECT layout FROM ${state}.state), 'parts', json_build_array(
           json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[${buckets}])))));
       END IF;
-    ELSIF ${code}.is_agent() THEN
-      IF NOT _is_own AND _told = '' THEN
-        _told := set_config(${told}, 'on', true);
-        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
-      END IF;
-    ELSIF ${code}.is_wrapper() OR _is_own THEN
+    ELSIF ${code}.is_agent() OR ${code}.is_wrapper() OR _is_own THEN
+      -- Its write of another dataset has come here, and it must wait for await_carried.
       IF NOT _is_own AND _told = '' THEN
         _told := set_config(${told}, 'on', true);
         PERFORM set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
+        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id()) WHERE ${code}.is_agent();
       END IF;
     ELSIF ${portOnly} THEN
       RAISE SQLSTATE 'SB421' USING

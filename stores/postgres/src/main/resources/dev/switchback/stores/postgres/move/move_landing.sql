@@ -343,25 +343,23 @@ BEGIN
   END IF;
 END $switchback$;
 
--- In the old store: each record's last version whose landing wrote other moving datasets, with their schemas for SQL.
-CREATE TABLE ${code}.reaches (${keyDefinition}, epoch bigint NOT NULL, counter bigint NOT NULL, schemas text[] NOT NULL, xid xid8 NOT NULL,
-                              PRIMARY KEY (${keyNames}));
-
 -- A courier that finds a version here already sets off no trigger, and must still wait for what the first one's wrote.
 CREATE FUNCTION ${code}.note_reaches(_parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _schemas text[] := string_to_array(current_setting(${reached}, true), ',');
 BEGIN
-  IF EXISTS (SELECT FROM ${code}.reaches) THEN
+  IF EXISTS (SELECT FROM ${move}.reaches) THEN
     PERFORM ${code}.warn_of_reach(name, xid) FROM (
       SELECT DISTINCT unnest(r.schemas) AS name, r.xid
       FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter),
-        LATERAL (SELECT * FROM ${code}.reaches t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0) r) earlier;
+        LATERAL (SELECT * FROM ${move}.reaches t
+                 WHERE parts = ${code}.parts_of(ROW(${keyOfK})::${code}.key) AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0) r) earlier;
   END IF;
   IF _schemas <> '{}' THEN
-    INSERT INTO ${code}.reaches AS t
-    SELECT k.*, _schemas, pg_current_xact_id() FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k
-    ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, schemas = excluded.schemas, xid = excluded.xid
+    INSERT INTO ${move}.reaches AS t
+    SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, k.counter, _schemas, pg_current_xact_id()
+    FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
+    ON CONFLICT (parts) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, schemas = excluded.schemas, xid = excluded.xid
     WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
   END IF;
 END $switchback$;
@@ -393,9 +391,7 @@ BEGIN
       _manner.impatient := ${isOld} AND NOT (SELECT doubt OR reconciling FROM ${move}.links WHERE link = _link);
     END;
   END LOOP;
-  IF ${isOld} THEN
-    _ignored := ${code}.note_reaches(_parcel);
-  END IF;
+  _ignored := ${code}.note_reaches(_parcel);
   IF ${hasSequences} THEN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
   END IF;

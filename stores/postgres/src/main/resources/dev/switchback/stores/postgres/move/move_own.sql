@@ -74,7 +74,7 @@ ${update}
     SET CONSTRAINTS ALL IMMEDIATE;
     _ignored := set_config(${keysBeingPut}, '', true);
     -- Only land keeps a note of that.
-    IF ${isOld} AND current_setting(${reached}, true) <> '' THEN
+    IF current_setting(${reached}, true) <> '' THEN
       RAISE feature_not_supported;
     END IF;
     _after := ${loadOld};
