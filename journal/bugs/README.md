@@ -243,3 +243,5 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [`amend` took a renamed enum value for an added one](enum-label-used-again.md) | fixed |
 |  | [amend took the new store's own type or rule for the one that it was to carry](amend-takes-a-namesake.md) | fixed |
 |  | [rollback --all dropped the rows of a side table that one transaction had rewritten and altered](altered-side-table-not-kept.md) | fixed |
+|  | [The new store's return failed writes to the old one](readmit-fails-direct-sql.md) | fixed |
+|  | [A write that reached another move was acknowledged with one copy](other-move-not-awaited.md) | fixed |
