@@ -54,8 +54,7 @@ public final class AgentNode implements AutoCloseable {
     /** Returns once it listens. {@code near} names the shards that it should be first choice for. */
     public static AgentNode start(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         AgentNode node = new AgentNode(config, near, driver, search);
-        node.server.listenStreaming(
-                MAX_BODY_BYTES, node.shards::hasOrders, node.server.door()::nodesOnly, node::routes);
+        node.server.listenStreaming(MAX_BODY_BYTES, node.shards::isReady, node.server.door()::nodesOnly, node::routes);
         node.link.start();
         DataReply.warmUp();
         return node;

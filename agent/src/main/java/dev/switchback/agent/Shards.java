@@ -105,6 +105,7 @@ final class Shards implements AutoCloseable {
     private final Loops loops = new Loops();
     private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
     private volatile @Nullable Map<String, Held> datasets;
+    private volatile boolean mayConnect;
 
     /** A dataset's orders, with objects that fit them. */
     private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened) {}
@@ -143,6 +144,11 @@ final class Shards implements AutoCloseable {
 
     boolean hasOrders() {
         return datasets != null;
+    }
+
+    /** An agent that could serve nothing of some store stops a rolling upgrade, while the earlier ones still can. */
+    boolean isReady() {
+        return hasOrders() && mayConnect;
     }
 
     Hops hops() {
@@ -249,6 +255,12 @@ final class Shards implements AutoCloseable {
                                     ? earlier.opened()
                                     : new ConcurrentHashMap<>()));
         }
+        mayConnect = next.values().stream()
+                .flatMap(held -> Stream.concat(
+                        Stream.of(held.shape().store()),
+                        Stream.ofNullable(held.shape().target())))
+                .distinct()
+                .allMatch(driver::mayConnectTo);
         datasets = next;
         newOrders.raise();
         Predicate<String> kept = name -> next.containsKey(name)

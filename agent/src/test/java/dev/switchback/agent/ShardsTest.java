@@ -44,12 +44,26 @@ class ShardsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLinkThatIsNotYetInstalledIsReachedIfBothOfItsStoresAnswer(boolean newAnswers) {
-        StoreDriver driver =
-                fake(StoreDriver.class, Map.of("openSide", values -> side((boolean) values[2] || newAnswers)));
+        StoreDriver driver = fake(
+                StoreDriver.class,
+                Map.of("openSide", values -> side((boolean) values[2] || newAnswers), "mayConnectTo", _ -> true));
         try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
             shards.obey(new Orders(1, List.of(moving()), List.of()));
 
             assertThat(shards.reaches(new Trial("people", 0))).isEqualTo(newAnswers);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "other", "unused"})
+    void anAgentIsNotReadyWhileItsSettingsKeepItFromAStoreInUse(String barred) {
+        StoreDriver driver = fake(
+                StoreDriver.class,
+                Map.of("mayConnectTo", values -> !((StoreSpec) values[0]).name().equals(barred)));
+        try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
+            shards.obey(new Orders(1, List.of(moving()), List.of()));
+
+            assertThat(shards.isReady()).isEqualTo(barred.equals("unused"));
         }
     }
 

@@ -76,17 +76,20 @@ public final class Detaches {
     public static boolean needsOldServers(Dataset dataset, Command command) {
         return switch (command) {
             case Command.LeaveOldStore _ -> dataset.moving() && dataset.isIn(MigrationOrders.Stage.CONTRACTING);
-            case Command.Rollback rollback -> clearsADetachedStore(dataset, rollback);
+            case Command.Rollback rollback -> givesUpTheNewStore(dataset, rollback);
             default -> false;
         };
     }
 
-    private static boolean clearsADetachedStore(Dataset dataset, Command.Rollback rollback) {
-        return dataset.isIn(MigrationOrders.Stage.DETACHED)
-                && !dataset.running().removing()
+    /** A plain detach does not: it is lifted for an old server that comes back in another run. */
+    private static boolean givesUpTheNewStore(Dataset dataset, Command.Rollback rollback) {
+        return dataset.moving()
                 && rollback.all()
-                && !rollback.detach()
-                && !rollback.oldStoreLostNothing();
+                && !rollback.oldStoreLostNothing()
+                && (dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                        || (dataset.isIn(MigrationOrders.Stage.DETACHED)
+                                && !dataset.running().removing()
+                                && !rollback.detach()));
     }
 
     /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
@@ -96,7 +99,7 @@ public final class Detaches {
         if (!command.oldStoreLostNothing()) {
             Gates.require(doubts);
         }
-        if (clearsADetachedStore(dataset, command)) {
+        if (givesUpTheNewStore(dataset, command)) {
             Gates.require(oldServerAway(dataset, unreachable));
         }
         Migration.Detach.Then then = !command.all()
@@ -141,7 +144,7 @@ public final class Detaches {
                 draft.state().dataset(dataset.name()).epoch());
     }
 
-    /** It would come back in another run, and the move would have ended before that could be given what it has lost. */
+    /** The move cannot end without that server, which may need the new store once it is back. */
     private static List<Blocker> oldServerAway(Dataset dataset, List<Integer> links) {
         return ShardBlockers.where(
                 dataset,
@@ -149,7 +152,7 @@ public final class Detaches {
                 Blocker.of(
                         "old_store_unreachable",
                         "the old server does not answer, and may come back lacking writes that only the new store has",
-                        "bring it back, wait for the readmit, and run this again"));
+                        "bring it back, wait for the readmit, and run this again; --detach alone lets the other links go on"));
     }
 
     /**

@@ -487,6 +487,20 @@ class DetachesTest {
     }
 
     @Test
+    void aDetachNeedsNoStatementWhileAnOldServerIsDownAndLosesNothingIfThatIsRestored() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        assertThat(Detaches.needsOldServers(move.rules.state.dataset(Scenario.DATASET), DETACH))
+                .isFalse();
+
+        move.kill(link.old).run(DETACH).settle();
+        assertThat(move.links().getLast().detached).isTrue();
+
+        assertThat(move.restart(link.old).settle().status().phase()).isEqualTo(Phase.DETACHED);
+        assertThat(link.inDoubt).isFalse();
+    }
+
+    @Test
     void aStoreThatAnswersWithoutThisMoveIsNoLongerVerified() {
         MoveScenario move = MoveScenario.verified();
         ShardReport look = move.lookAtAll().getFirst();

@@ -201,13 +201,13 @@ class SuspensionsTest {
     }
 
     @Test
-    void aStoredMoveThatDoesNotSayIsSuspendedAsBefore() {
+    void aStoredMoveThatDoesNotSayWaitsAsItDidWhenItBegan() {
         Migration migration =
                 MoveScenario.verified().rules.state.dataset(Scenario.DATASET).running();
         String stored = Json.text(migration).replace(",\"when_down\":\"suspend\"", "");
 
         assertThat(stored).doesNotContain("when_down");
-        assertThat(Json.read(stored, Migration.class)).isEqualTo(migration);
+        assertThat(Json.read(stored, Migration.class).plan().whenDown()).isEqualTo(WhenDown.WAIT);
     }
 
     @Test

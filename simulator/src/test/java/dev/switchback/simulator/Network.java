@@ -109,11 +109,11 @@ final class Network {
 
     /** It gives no watches, so the looks never stop. */
     StoreDriver driverOf(String agent) {
-        return Calls.intercept(
-                StoreDriver.class,
-                (method, arguments) -> method.getName().equals("watch")
-                        ? List.of()
-                        : remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments)));
+        return Calls.intercept(StoreDriver.class, (method, arguments) -> switch (method.getName()) {
+            case "watch" -> List.of();
+            case "mayConnectTo" -> true;
+            default -> remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments));
+        });
     }
 
     private Machine machineOf(Method opening, Object[] arguments) {

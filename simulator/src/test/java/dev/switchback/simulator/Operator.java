@@ -198,7 +198,7 @@ final class Operator {
 
     private boolean mayBeRefused(Command.Rollback rollback, String code) {
         return code.equals("old_store_unreachable")
-                ? (rollback.all() || rollback.detach())
+                ? rollback.all()
                         && !rollback.oldStoreLostNothing()
                         && world.machines.stream().anyMatch(machine -> machine.isOld && machine.wasJustOutOfReach())
                 : List.of("contracted", "no_such_migration", "old_store_restarted")

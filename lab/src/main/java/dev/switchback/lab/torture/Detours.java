@@ -241,7 +241,7 @@ final class Detours {
                 return true;
             }
             tour.pilot.noteOldDisk();
-            tour.tryToGiveUpNewStore(Set.of("old_store_unreachable", RESTARTED));
+            tour.tryToRemove(Set.of("old_store_unreachable", RESTARTED));
             return !tour.pilot.isSuspended();
         });
     }

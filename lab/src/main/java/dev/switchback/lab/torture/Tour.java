@@ -229,7 +229,12 @@ final class Tour {
         start();
     }
 
-    /** While the old server is down or on an old disk, and the new store may have the only copy of some writes. */
+    /** While the old server is down, and may come back on an old disk. */
+    void tryToRemove(Set<String> refusals) {
+        pilot.expectRefused(rollback(true, triesToGiveUp++ % 2 == 0), refusals);
+    }
+
+    /** While the old server is on an old disk, and the new store may have the only copy of some writes. */
     void tryToGiveUpNewStore(Set<String> refusals) {
         boolean all = triesToGiveUp++ % 2 == 0;
         pilot.expectRefused(rollback(all, !all), refusals);

@@ -144,7 +144,7 @@ class DetachIT extends MoveScenario {
     }
 
     @Test
-    void aDetachThatWasCommittedInIgnoranceOfARestoreOpensNothing() {
+    void aDetachThatWasCommittedInIgnoranceOfARestoreWaitsForTheNewStoreAndLosesNothing() {
         startAndCutOver();
         records.put(ANN, employee(history(1))).expect(201);
         Runnable restore = cluster.snapshotDisk(Side.OLD.server);
@@ -160,8 +160,8 @@ class DetachIT extends MoveScenario {
         records.get(ANN).expect(503);
 
         cluster.thaw(Side.NEW.server);
-        run("rollback", "--detach", "--old-store-lost-nothing");
-        records.get(ANN).expect(200);
+        awaitRestAt(Phase.DETACHED);
+        assertThat(payByRouter(ANN)).containsExactly("2");
     }
 
     @Test

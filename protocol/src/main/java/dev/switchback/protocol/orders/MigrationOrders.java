@@ -3,6 +3,7 @@ package dev.switchback.protocol.orders;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.WhenDown;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ public record MigrationOrders(
         @Nullable MoveOrders move,
         @Nullable Amendment amendment) {
     public MigrationOrders {
-        plan = plan.asStored();
+        // A move of the second release names no choice, and waited.
+        plan = move == null ? plan.asStored() : plan.whenDownOr(WhenDown.WAIT);
     }
 
     /** Which of the two layouts the stores should hold. */

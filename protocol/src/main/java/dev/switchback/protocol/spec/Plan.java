@@ -88,7 +88,7 @@ public record Plan(
         return with(create, whenDown == null ? choice : whenDown, directSql);
     }
 
-    /** A stored plan that names no choice is from the second release, whose moves the third went on to suspend. */
+    /** For a plan under which no move runs. The choice means nothing there, and earlier releases stored this one. */
     public Plan asStored() {
         return whenDownOr(WhenDown.SUSPEND);
     }

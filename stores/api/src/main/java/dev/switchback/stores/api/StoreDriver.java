@@ -36,6 +36,9 @@ public interface StoreDriver extends AutoCloseable {
     /** Changes nothing. Fails with a {@code ProblemException} if the move's new store may not be filled afresh. */
     void requireFit(Inspection.OfReattach request);
 
+    /** False if this agent's settings keep it from the store, whatever its servers do. It connects to none. */
+    boolean mayConnectTo(StoreSpec store);
+
     /** Checks a shard's server, and our rights on it and on these tables. Changes nothing, and never fails. */
     List<Finding> examine(StoreSpec store, int shard, List<String> tables, @Nullable Long freeDiskBytes);
 

@@ -228,6 +228,16 @@ public final class PostgresDriver implements StoreDriver {
         }
     }
 
+    @Override
+    public boolean mayConnectTo(StoreSpec store) {
+        try {
+            Server.requireSslMode(store);
+            return true;
+        } catch (ProblemException _) {
+            return false;
+        }
+    }
+
     private NewStoreCheck newStoreCheck(Inspection.OfReattach request) {
         return new NewStoreCheck(inspector(request.dataset(), request.move().store()), request);
     }

@@ -426,10 +426,26 @@ class AmendTest {
         }
     }
 
-    @Test
-    void butItWaitsWhereAColumnWasRenamed() throws SQLException {
+    @ParameterizedTest
+    @CsvSource({"label, title", "id, number"})
+    void norWhereAColumnWasRenamed(String was, String now) throws SQLException {
         try (Rig rig = replacingBoxes()) {
-            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes RENAME label TO title");
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes RENAME %s TO %s".formatted(was, now));
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+
+            assertThat(rig.mirror().faults().toString()).contains(was + " was renamed to " + now);
+            rig.database.write("UPDATE boxes SET weight = 77 WHERE %s IS NOT NULL".formatted(now));
+            assertThat(rig.patch("1", "{\"label\": \"kept\"}").record()).contains("\"label\":\"kept\"", "77");
+            rig.database.alter("ALTER TABLE boxes RENAME %s TO %s".formatted(now, was));
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void butItWaitsWhereTheKeyWasDropped() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes DROP CONSTRAINT boxes_pkey CASCADE");
             assertThat(formatOf(rig.refit().database)).isEqualTo(3);
         }
     }

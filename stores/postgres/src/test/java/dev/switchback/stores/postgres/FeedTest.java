@@ -331,6 +331,27 @@ class FeedTest {
         assertThat(checkpoints().writesSuffice()).as("with no checkpoint").isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void aRoundThatAnUpgradeInterruptsEndsWithAVerdict(int format) throws SQLException {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        feed.verification(LAYOUT).beginRound(1);
+        if (format < 4) {
+            Indexed.goBackToFormat(rig, format);
+        }
+        rig.database.alter(
+                rig.site().names().scope().fill("COMMENT ON SCHEMA ${code} IS '{\"format\": " + format + "}'"));
+        facts();
+
+        rig.follow();
+        verify(1);
+
+        assertThat(facts().verifiedRound()).isOne();
+        assertThat(facts().faults()).isEmpty();
+    }
+
     @Test
     void aSchemaThatAReleasedIndexLeftAtAnEarlierFormatDoesNotStopASweep() throws SQLException {
         attach(1);

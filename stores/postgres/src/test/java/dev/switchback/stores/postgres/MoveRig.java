@@ -134,7 +134,7 @@ final class MoveRig implements AutoCloseable {
 
     private MoveDesign asDesigned(MoveDesign design) {
         ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
-        structures.put("format", 1).remove("whole_rows");
+        structures.put("format", 1).remove(List.of("whole_rows", "demands"));
         return earlierDesign
                 ? new MoveDesign(design.slicing(), Json.text(structures))
                 : new MoveDesign(design.slicing(), design.structures(), design.noCanary(), portOnly);

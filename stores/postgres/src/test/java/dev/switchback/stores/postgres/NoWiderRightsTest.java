@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,35 @@ class NoWiderRightsTest {
                             UNION ALL
                             SELECT proname FROM pg_proc
                             WHERE pronamespace IN (TABLE ours) AND prosecdef AND prorettype = 'trigger'::regtype AND has_function_privilege('application', oid, 'EXECUTE')""")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatDefaultPrivilegesGaveAnEarlierReleasesMoveBlocksItUntilRevokedOrGivenInTheOldStore(boolean given)
+            throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE pay (id integer PRIMARY KEY); REVOKE DELETE ON pay FROM application",
+                Json.MAPPER.readTree("{\"pay\": [\"id\"]}"))) {
+            Database next =
+                    rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
+            assertThat(rig.faults()).isEmpty();
+            // As that release left it, and this one's functions then found it.
+            next.alter(Names.of(Fixtures.DATASET).scope().fill("""
+                    GRANT DELETE ON pay TO application;
+                    SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
+
+            assertThat(rig.verify().awaitFault("extra_grants").faults())
+                    .singleElement()
+                    .satisfies(fault ->
+                            assertThat(fault.next()).endsWith(": REVOKE DELETE ON public.pay FROM \"application\""));
+
+            if (given) {
+                rig.old.alter("GRANT DELETE ON pay TO application");
+            } else {
+                next.alter("REVOKE DELETE ON pay FROM application");
+            }
+            assertThat(rig.amend().faults()).isEmpty();
         }
     }
 

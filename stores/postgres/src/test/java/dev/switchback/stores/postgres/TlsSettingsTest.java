@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.TlsSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -45,6 +48,22 @@ class TlsSettingsTest {
         }
         requireSslMode("localhost/app");
         requireSslMode("[::1]:5432/app");
+    }
+
+    /** The wildcard address is no loopback, and leads only to this test's own socket. */
+    @Test
+    void soMustOneThatAnEarlierReleaseTookIntoUse() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                PostgresDriver driver = new PostgresDriver()) {
+            String url = "postgresql://0.0.0.0:" + socket.getLocalPort() + "/app";
+
+            assertThat(driver.mayConnectTo(new StoreSpec("main", List.of(url)))).isFalse();
+            assertThat(driver.mayConnectTo(new StoreSpec("main", List.of(url + "?sslmode=prefer"))))
+                    .isTrue();
+            try (Server server = new Server(url)) {
+                assertThatThrownBy(server::brief).hasMessageContaining("names no sslmode");
+            }
+        }
     }
 
     private static void requireSslMode(String address) {

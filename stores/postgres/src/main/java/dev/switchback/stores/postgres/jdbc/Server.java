@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.jdbc;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.SQLExceptionOverride;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -63,6 +64,7 @@ public final class Server implements AutoCloseable {
     private final Warming warming;
     private final Standstill standstill;
     private final AtomicBoolean refusing;
+    private final AtomicBoolean sslModeChosen;
     private final Map<Names, Server> byDataset;
     private final Map<Place, Server> byPlace;
     private final @Nullable Place place;
@@ -80,6 +82,7 @@ public final class Server implements AutoCloseable {
         steps = new WorkQueue(ROUTINE_WORK_AT_ONCE, LONGEST_ROUTINE_TURN);
         warming = new Warming();
         refusing = new AtomicBoolean();
+        sslModeChosen = new AtomicBoolean();
         byDataset = new ConcurrentHashMap<>();
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
@@ -107,6 +110,7 @@ public final class Server implements AutoCloseable {
         standbys = whole.standbys;
         warming = whole.warming;
         refusing = whole.refusing;
+        sslModeChosen = whole.sslModeChosen;
         byDataset = whole.byDataset;
     }
 
@@ -231,6 +235,7 @@ public final class Server implements AutoCloseable {
     }
 
     private Session connect(Pool pool) {
+        requireSslMode(pool);
         for (int waits = 1; ; waits++) {
             if (refusing.get()) {
                 knock(pool);
@@ -329,7 +334,23 @@ public final class Server implements AutoCloseable {
                 StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
     }
 
-    /** For a store that is about to come into use. One that is in use keeps working as it is. */
+    /** A store that an earlier release took into use may name none. The answer is kept once it is yes, since it asks the DNS. */
+    private void requireSslMode(Pool pool) {
+        if (!sslModeChosen.get()) {
+            try {
+                TlsSettings.requireChosen("the server", pool.config().getJdbcUrl());
+            } catch (ProblemException e) {
+                throw new StoreException(
+                        StoreException.Kind.UNREACHABLE,
+                        "store_unreachable",
+                        e.problem().blockers().getFirst().toString(),
+                        e);
+            }
+            sslModeChosen.set(true);
+        }
+    }
+
+    /** For a store that is about to come into use, so that all of its shards are named before any is changed. */
     public static void requireSslMode(StoreSpec store) {
         for (int shard = 0; shard < store.shards().size(); shard++) {
             TlsSettings.requireChosen(

@@ -200,6 +200,7 @@ record MoveLooker(Site site, Move move, int link) {
     private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
         List<Blocker> all = new ArrayList<>(faults);
         Keyless.fault(session, site.names()).ifPresent(all::add);
+        new DefaultGrants(session, site.names(), move).fault().ifPresent(all::add);
         if (seen.subscribes()) {
             all.addAll(Subscriptions.inTheWay(session, site.names()));
         }

@@ -114,10 +114,13 @@ public record Refit(
     private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
         // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
         session.execute("LOCK TABLE " + String.join(", ", installed.tables()) + " IN SHARE UPDATE EXCLUSIVE MODE");
+        String renames = "";
         if (!amending
                 && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))
                 && !isRespelled(session)) {
-            Optional<UnseenColumns> added = new Unamended(session, site.names(), old, next).addedColumns();
+            Unamended unamended = new Unamended(session, site.names(), old, next);
+            renames = unamended.takeBackRenames(site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+            Optional<UnseenColumns> added = unamended.addedColumns();
             if (added.isEmpty()) {
                 return;
             }
@@ -157,7 +160,8 @@ public record Refit(
                 + (amending && move != null ? site.names().scope().render("move/move_disputes#break_journal") : "")
                 + KeptAmendment.statement(move, site.names())
                 + code.dropOld()
-                + code.seal());
+                + code.seal()
+                + renames);
     }
 
     public Blueprint blueprint(Session session, Installed installed) {

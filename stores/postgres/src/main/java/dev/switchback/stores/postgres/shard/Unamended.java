@@ -10,12 +10,16 @@ import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been done to a migration's tables that {@code amend} has yet to carry. An upgrade does not wait for that if its functions
@@ -28,14 +32,53 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
         return stamp.isOfEarlierRelease() && addedColumns().isEmpty();
     }
 
+    /**
+     * Gives renamed columns their earlier names, which the plan and the user's functions still have. It returns the statements that
+     * must end the transaction, so that nobody else sees those.
+     */
+    String takeBackRenames(String lock) {
+        List<Changes.Column> renamed =
+                Facts.areKept(session, names) && addedColumns().isPresent()
+                        ? session.records(names.scope().render("shard/changes#renamed_columns"), Changes.Column.class)
+                        : List.of();
+        if (renamed.isEmpty()) {
+            return "";
+        }
+        session.execute(lock + renaming(renamed, Changes.Column::now, Changes.Column::was));
+        return renaming(renamed, Changes.Column::was, Changes.Column::now);
+    }
+
+    /** By way of spare names, since two columns may have swapped theirs. */
+    private static String renaming(
+            List<Changes.Column> columns,
+            Function<Changes.Column, @Nullable String> from,
+            Function<Changes.Column, @Nullable String> to) {
+        Function<Changes.Column, @Nullable String> spare = column -> "switchback renames " + columns.indexOf(column);
+        return "\n" + Sql.lines(columns, column -> rename(column.relation(), from.apply(column), spare.apply(column)))
+                + "\n" + Sql.lines(columns, column -> rename(column.relation(), spare.apply(column), to.apply(column)));
+    }
+
+    private static String rename(String table, @Nullable String from, @Nullable String to) {
+        return "ALTER TABLE %s RENAME %s TO %s;"
+                .formatted(
+                        table,
+                        Sql.identifier(Objects.requireNonNull(from)),
+                        Sql.identifier(Objects.requireNonNull(to)));
+    }
+
     /** Empty if the tables have changed in a way that new functions could not leave out. */
     Optional<UnseenColumns> addedColumns() {
         Changes changes = new Changes(session, names);
+        Scope scope = names.scope();
         String altered = Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping";
-        if (!changes.areKnown() || session.isTrue(names.scope().render("shard/changes#" + altered))) {
+        if (!changes.areKnown()
+                || session.isTrue(scope.with("renamed", scope.render("shard/changes#renamed_columns"))
+                        .with("ofAColumn", scope.render("codegen/facts#of_a_column"))
+                        .render("shard/changes#" + altered))) {
             return Optional.empty();
         }
         List<Doomed> added = changes.found().columns().stream()
+                .filter(column -> column.was() == null)
                 .map(column -> new Doomed(column.relation(), column.now()))
                 .toList();
         if (added.stream().anyMatch(this::isNamed)) {

@@ -62,11 +62,19 @@ FROM ${code}.redefined WHERE was IS NULL AND NOT with_holder AND kind IN (${rule
 
 -- name: alter_the_mapping
 -- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
-SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)
-    OR EXISTS (SELECT FROM ${code}.redefined
-               WHERE kind = 'blind spots' OR kind IN ('expression of', 'identity of') AND was IS NOT NULL
+-- A rename does not count, nor what reads differently only by it, since an upgrade takes that back for a moment.
+WITH renamed AS MATERIALIZED (${renamed})
+SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL AND (relation, was) NOT IN (SELECT relation, was FROM renamed))
+    OR EXISTS (SELECT FROM ${code}.redefined d
+               WHERE NOT EXISTS (SELECT FROM renamed r WHERE r.relation = d.holder AND (d.name = r.was AND d.kind IN (${ofAColumn})
+                                 OR d.now = replace(d.was, quote_ident(r.was), quote_ident(r.now))))
+                 AND (kind = 'blind spots' OR kind IN ('expression of', 'identity of') AND was IS NOT NULL
                   OR holder = root AND (kind = 'constraint' AND concat(was, now) LIKE '%PRIMARY KEY%' OR was LIKE '%UNIQUE%' OR kind = 'NOT NULL on' AND now IS NULL
-                                        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(holder) AND indisprimary)))
+                                        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(holder) AND indisprimary))))
+
+-- name: renamed_columns
+SELECT c.relation, c.was, c.now FROM ${code}.changed_columns c
+JOIN ${code}.agreed a ON (a.holder, a.kind, a.name, a.definition) = (c.relation, 'column', c.was, c.type) WHERE c.now <> c.was
 
 -- name: alter_the_sealed_mapping
 -- The same for functions of format 2. They note only columns and added rules, so a change that is neither cannot be told.

@@ -1,0 +1,84 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The rights that a new store's default privileges gave, and that designs before the fourth release did not take away again. */
+record DefaultGrants(Session session, Names names, Move move) {
+    private static final int NAMED = 5;
+
+    private record Right(String relation, String name, String privilege, String grantee) {
+        Set<String> words() {
+            return Stream.of(name, privilege, grantee)
+                    .map(DefaultGrants::folded)
+                    .collect(Collectors.toSet());
+        }
+
+        String revoke() {
+            return "REVOKE " + privilege + " ON " + relation + " FROM "
+                    + (grantee.equals("PUBLIC") ? grantee : Sql.identifier(grantee));
+        }
+    }
+
+    /** It stands while a role has a right there that neither the design nor an amendment gives it. */
+    Optional<Blocker> fault() {
+        if (move.isOld()) {
+            return Optional.empty();
+        }
+        Transplant design = move.transplant();
+        if (design.demands() != null) {
+            return Optional.empty();
+        }
+        List<Set<String>> granted = grants(design);
+        List<String> extra = session
+                .records(new Scope().render("move/default_grants"), Right.class, (Object)
+                        design.withSequences(Installed.require(session, names).tables())
+                                .toArray(String[]::new))
+                .stream()
+                .filter(right -> granted.stream().noneMatch(grant -> grant.containsAll(right.words())))
+                .map(Right::revoke)
+                .toList();
+        return extra.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        "extra_grants",
+                        "the new store's default privileges gave " + extra.size()
+                                + " rights that the old store does not give",
+                        "grant them in the old store and run amend, or run in the new one: "
+                                + String.join("; ", extra.subList(0, Math.min(NAMED, extra.size())))));
+    }
+
+    /** The words of each GRANT that the new store has been given. */
+    private List<Set<String>> grants(Transplant design) {
+        Stream<String> amended = Alteration.of(move.amendment()).redefinitions().stream()
+                .filter(each -> each.key().kind().equals("rights for"))
+                .map(each -> Objects.toString(each.definition(), ""));
+        return Stream.concat(Stream.of(design.create()), amended)
+                .flatMap(script -> SqlText.statements(script).stream())
+                .filter(statement -> statement.getFirst().text().equalsIgnoreCase("GRANT"))
+                .map(statement -> statement.stream()
+                        .map(word ->
+                                folded(word.text().replaceAll("^\"|\"$", "").replace("\"\"", "\"")))
+                        .collect(Collectors.toSet()))
+                .toList();
+    }
+
+    private static String folded(String word) {
+        return word.toLowerCase(Locale.ROOT);
+    }
+}
