@@ -69,16 +69,8 @@ final class Agents {
 
     /** Whether all the work is with agents that take a store which a later one has upgraded for one that is down. */
     static boolean awaitUpgrade(State state) {
-        return allLiveAreBefore(state, AgentCall.RELEASE);
-    }
-
-    static boolean cannotSuspend(State state) {
-        return allLiveAreBefore(state, AgentCall.THIRD_RELEASE);
-    }
-
-    private static boolean allLiveAreBefore(State state, int release) {
         List<Agent> live = state.agents().values().stream().filter(Agent::live).toList();
-        return !live.isEmpty() && live.stream().allMatch(agent -> agent.release() < release);
+        return !live.isEmpty() && live.stream().noneMatch(Agents::isUpgraded);
     }
 
     static boolean isUpgraded(Agent agent) {

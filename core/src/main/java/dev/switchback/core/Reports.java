@@ -6,7 +6,6 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.Sighting;
-import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -109,8 +108,7 @@ final class Reports {
     }
 
     private static void readmit(Draft draft, Dataset dataset) {
-        Predicate<Shard> needy =
-                shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(draft.state(), dataset, shard));
+        Predicate<Shard> needy = shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
         List<String> names = dataset.namesOf(needy);
         if (!names.isEmpty()) {
             boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
@@ -136,8 +134,8 @@ final class Reports {
     }
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
-    private static boolean mayBeReadmitted(State state, Dataset dataset, Shard link) {
-        if (Suspensions.readmitsWhileOpen(state, dataset, link) || Detaches.isUnvouched(dataset, link)) {
+    private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
+        if (Suspensions.readmitsWhileOpen(dataset, link) || Detaches.isUnvouched(dataset, link)) {
             return false;
         }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)

@@ -40,9 +40,6 @@ public final class Suspensions {
 
     /** The suspensions that the agents' latest word calls for. */
     public static List<Input> due(State state, Progress progress) {
-        if (Agents.cannotSuspend(state)) {
-            return List.of();
-        }
         return state.datasets().values().stream()
                 .<Input>mapMulti((dataset, inputs) -> {
                     List<Integer> links = dataset.shards().stream()
@@ -99,7 +96,7 @@ public final class Suspensions {
         Dataset dataset = draft.state().dataset(name);
         Function<Shard, String> seenRuns =
                 link -> Objects.requireNonNull(link.seen().facts()).boot();
-        Predicate<Shard> back = link -> readmitsWhileOpen(draft.state(), dataset, link)
+        Predicate<Shard> back = link -> readmitsWhileOpen(dataset, link)
                 && isBack(link)
                 && dataset.running().detachAgain() == null;
         order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
@@ -160,11 +157,10 @@ public final class Suspensions {
     }
 
     /** Whether it is a catch-up that answers what this link last reported, rather than a readmit, which would close it. */
-    static boolean readmitsWhileOpen(State state, Dataset dataset, Shard link) {
+    static boolean readmitsWhileOpen(Dataset dataset, Shard link) {
         ShardFacts facts = link.seen().facts();
         return facts != null
                 && isEligible(dataset, link)
-                && (isSuspended(link) || !Agents.cannotSuspend(state))
                 && ShardFacts.oldBootOf(facts.boot()).equals(link.servers().trustedBoot())
                 // The first readmit only attaches the empty mirror.
                 && link.intent().epoch().value() > dataset.running().layoutId().value();

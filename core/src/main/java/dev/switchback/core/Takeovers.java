@@ -118,15 +118,10 @@ public final class Takeovers {
         for (Index index : state.search().indexes().values()) {
             Dataset dataset = state.dataset(index.dataset());
             for (Shard shard : dataset.shards()) {
-                // An earlier release does not know this trial, and would seem to fail it.
                 needs.add(new Need(
                         new Trial(dataset.name(), 0, index.name()),
                         storeOf(index),
-                        isFailing(progress, index, shard)
-                                ? candidates(state, dataset, shard).stream()
-                                        .filter(Agents::isUpgraded)
-                                        .toList()
-                                : List.of()));
+                        isFailing(progress, index, shard) ? candidates(state, dataset, shard) : List.of()));
             }
         }
         return needs;

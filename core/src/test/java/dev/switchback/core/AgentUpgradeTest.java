@@ -2,7 +2,6 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.ShardOrders;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** The controllers have been upgraded, and the agents have yet to be. */
 class AgentUpgradeTest {
+    private static final int LAST_RELEASE = AgentCall.RELEASE - 1;
     private static final Duration LIMIT = Duration.ofSeconds(15);
 
     private final MoveScenario move = MoveScenario.adopted()
@@ -23,31 +23,23 @@ class AgentUpgradeTest {
 
     @Test
     void theFirstUpgradedAgentGetsEveryShard() {
-        List.of("a", "b", "c").forEach(name -> enrol(name, 0));
+        List.of("a", "b", "c").forEach(name -> enrol(name, LAST_RELEASE));
         enrol("b", AgentCall.RELEASE);
 
         assertThat(move.rules.orders().shards()).extracting(ShardOrders::agent).containsOnly("b");
     }
 
     @Test
-    void aNewStoreIsNeitherSuspendedNorDetachedOnAnEarlierAgentsWord() {
-        enrol("a", 0);
-        move.kill(move.leave.getFirst()).hear(LIMIT).tick();
-        move.restart(move.leave.getFirst()).settle();
-        assertThat(move.rules.actions()).contains("readmit").doesNotContain("suspend", "detach");
-        assertThat(move.status().phase()).isEqualTo(Phase.VERIFIED);
-
-        enrol("a", AgentCall.RELEASE);
-        assertThat(move.kill(move.leave.getFirst()).hear(LIMIT).tick().rules.actions())
-                .contains("detach");
-    }
-
-    @Test
-    void anAgentOfTheThirdReleaseGoesOnSuspending() {
-        enrol("a", AgentCall.THIRD_RELEASE);
+    void aNewStoreIsSuspendedButNotDetachedOnTheLastReleasesWord() {
+        enrol("a", LAST_RELEASE);
 
         assertThat(move.kill(move.leave.getFirst()).hear(LIMIT).tick().rules.actions())
                 .contains("suspend")
                 .doesNotContain("detach");
+
+        move.restart(move.leave.getFirst()).settle();
+        enrol("a", AgentCall.RELEASE);
+        assertThat(move.kill(move.leave.getFirst()).hear(LIMIT).tick().rules.actions())
+                .contains("detach");
     }
 }

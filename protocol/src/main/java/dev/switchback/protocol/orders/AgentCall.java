@@ -8,14 +8,11 @@ import java.util.List;
  *
  * @param near the names of the shards that this agent should be first choice for, such as {@code main-3}
  * @param revision the {@link Orders#revision} that it holds, or 0
- * @param release its {@link #RELEASE}, or 0 from one before the fourth
+ * @param release its {@link #RELEASE}
  */
 public record AgentCall(String name, String url, List<String> near, long revision, int release) {
     /** Raise it with each release that changes what an agent stores on a shard, since earlier agents cannot work there then. */
     public static final int RELEASE = 5;
-
-    /** The first that carries out suspensions. It does not name itself, but is the first whose reports hold only what has changed. */
-    public static final int THIRD_RELEASE = 3;
 
     /**
      * Enrols the agent if need be, then answers with {@link Orders} once there is a later revision, or after
