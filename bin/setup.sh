@@ -4,6 +4,7 @@
 #
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
 #   need_pgbouncer                          the same for PgBouncer, which only tests use
+#   need_drivers                            the same for psycopg, Node.js and node-postgres, which only tests use
 #   need_browser, need_prometheus           the same for Chromium and its driver, and for Prometheus and promtool
 #   need_openssl, need_tutorial_tools       the same for OpenSSL, and for jq and curl
 #   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
@@ -18,6 +19,7 @@ CACHE=$ROOT/.cache
 JAVA_MAJOR=25
 OLDEST_POSTGRES=15
 NEWEST_POSTGRES=18
+NODE_POSTGRES=8.16.3
 # Netty uses both, and without these flags Java warns about them at every start.
 JAVA_FLAGS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 # By default Java compiles only the paths that traffic has taken, in large pieces, and throws a piece away when another is
@@ -116,6 +118,22 @@ try_newest_postgres() {
 find_pgbouncer() { [[ -x /usr/sbin/pgbouncer ]] || command -v pgbouncer >/dev/null; }
 install_pgbouncer() { install_debian pgbouncer; }
 need_pgbouncer() { provide pgbouncer "PgBouncer was not found; install it, and put pgbouncer on the PATH"; }
+
+find_psycopg() { /usr/bin/python3 -c 'import psycopg' 2>/dev/null || [[ -x $CACHE/psycopg/bin/python3 ]]; }
+install_psycopg() { install_debian python3-psycopg || install_conda psycopg psycopg; }
+find_node() (PATH=$PATH:$CACHE/node/bin && command -v node >/dev/null && command -v npm >/dev/null)
+install_node() { install_conda node nodejs || install_debian npm; }
+find_node_postgres() { [[ -r $CACHE/node-postgres/node_modules/pg/package.json ]]; }
+install_node_postgres() (
+  PATH=$PATH:$CACHE/node/bin
+  say "installing node-postgres from npm into $CACHE/node-postgres"
+  quietly npm install --prefix "$CACHE/node-postgres" --ignore-scripts --no-audit --no-fund "pg@$NODE_POSTGRES"
+)
+need_drivers() {
+  provide psycopg "psycopg 3 was not found; install it for /usr/bin/python3"
+  provide node "Node.js was not found; install it, and put node and npm on the PATH"
+  provide node_postgres "node-postgres could not be installed with npm"
+}
 
 find_openssl() { [[ $(openssl version 2>/dev/null) == 'OpenSSL '[3-9]* ]]; }
 install_openssl() { install_debian openssl; }

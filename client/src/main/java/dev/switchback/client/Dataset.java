@@ -3,7 +3,6 @@ package dev.switchback.client;
 import dev.switchback.client.Routers.Request;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
-import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -97,10 +96,6 @@ public final class Dataset {
     DatasetRoutes routes(Duration patience) {
         return Json.read(
                 routers.askNext(Request.get(path + "/routes"), patience).body(), DatasetRoutes.class);
-    }
-
-    void settle(SettleRequest request) {
-        routers.send(new Request("POST", path + "/settle", Map.of(), Json.text(request), true));
     }
 
     private Written write(String method, Key key, String body, Condition condition) {

@@ -1,5 +1,6 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.routing.DatasetRoutes;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,27 +14,26 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * SQL on a dataset's tables, with the promises that routers give. Each transaction runs on the store that has the
- * authority, and {@code commit()} returns once all that it read and wrote is in both stores.
+ * Picks, by a record's placement value, among pools that lead to the routers' SQL port. The port keeps the promises, so
+ * a dataset of one shard needs only its pool.
  *
- * <p>A failure says what became of the transaction:
+ * <p>A connection takes one of a pool's at its first use. A failure says what became of the transaction:
  *
  * <ul>
- *   <li>{@link NotAuthorityException}: no effect. The authority is a store that this data source was not given.
+ *   <li>{@link NotAuthorityException}: no effect. The authority is a store that the connection does not reach.
  *   <li>SQLSTATE 40001 or 08001: no effect. Run it again.
- *   <li>23000: the other store cannot hold what it wrote, which has been undone.
+ *   <li>08004: no effect. A pool is missing, or does not lead to its part of the dataset on the port.
  *   <li>08007: unknown.
  * </ul>
- *
- * <p>A connection takes one of the stores' connections at its first use, and goes over to another store between two
- * transactions if the authority has moved.
  */
 public final class SwitchbackDataSource implements DataSource {
-    private final Stores stores;
+    private final Map<String, List<Pool>> pools;
+    private final RouteCache routes;
     private final @Nullable String placementValue;
 
-    private SwitchbackDataSource(Stores stores, @Nullable String placementValue) {
-        this.stores = stores;
+    private SwitchbackDataSource(Map<String, List<Pool>> pools, RouteCache routes, @Nullable String placementValue) {
+        this.pools = pools;
+        this.routes = routes;
         this.placementValue = placementValue;
     }
 
@@ -44,7 +44,7 @@ public final class SwitchbackDataSource implements DataSource {
     /** For all records, which needs a store of one shard that has the authority for all of them; or see {@link #forKey}. */
     @Override
     public Connection getConnection() {
-        return LogicalConnection.open(stores, placementValue);
+        return PortConnection.open(this::borrow, routes);
     }
 
     /** For the records that have this value in the placement column. */
@@ -54,12 +54,12 @@ public final class SwitchbackDataSource implements DataSource {
 
     /** A data source whose connections are for the records that have this value in the placement column. */
     public SwitchbackDataSource forKey(Object placementValue) {
-        return new SwitchbackDataSource(stores, placementValue.toString());
+        return new SwitchbackDataSource(pools, routes, placementValue.toString());
     }
 
     @Override
     public Connection getConnection(String user, String password) throws SQLException {
-        throw SqlFailures.unsupported("credentials belong to the data sources of the stores");
+        throw unsupported("credentials belong to the data sources of the stores");
     }
 
     @Override
@@ -82,13 +82,13 @@ public final class SwitchbackDataSource implements DataSource {
 
     @Override
     public Logger getParentLogger() throws SQLFeatureNotSupportedException {
-        throw SqlFailures.unsupported("nothing is logged");
+        throw unsupported("nothing is logged");
     }
 
     @Override
     public <T> T unwrap(Class<T> type) throws SQLException {
         if (!isWrapperFor(type)) {
-            throw SqlFailures.unsupported("this is not a " + type.getName());
+            throw unsupported("this is not a " + type.getName());
         }
         return type.cast(this);
     }
@@ -98,25 +98,48 @@ public final class SwitchbackDataSource implements DataSource {
         return type.isInstance(this);
     }
 
+    private Connection borrow() throws SQLException {
+        DatasetRoutes recent = routes.recent();
+        try {
+            return new Choice(pools, recent, placementValue).pool().lend();
+        } catch (SQLException refused) {
+            DatasetRoutes fresh = routes.fresh();
+            if (fresh.equals(recent)) {
+                throw refused;
+            }
+            return new Choice(pools, fresh, placementValue).pool().lend();
+        }
+    }
+
+    private static SQLFeatureNotSupportedException unsupported(String why) {
+        return new SQLFeatureNotSupportedException(why, "0A000");
+    }
+
     /** Needs at least one {@link #store}. */
     public static final class Builder {
         private final Dataset dataset;
-        private final Map<String, List<DataSource>> stores = new LinkedHashMap<>();
+        private final Map<String, List<Pool>> stores = new LinkedHashMap<>();
         private Duration patience = Duration.ofSeconds(5);
 
         private Builder(Dataset dataset) {
             this.dataset = dataset;
         }
 
-        /** Takes a pool for each shard, in the order of the store's definition. The caller closes them. */
+        /**
+         * Takes a pool for each shard, in the order of the store's definition. Each leads to the port, under a name such
+         * as {@code orders.0of4}. The caller closes them.
+         */
         public Builder store(String name, List<? extends DataSource> shards) {
-            if (shards.isEmpty() || stores.putIfAbsent(name, List.copyOf(shards)) != null) {
+            List<Pool> parts = shards.stream()
+                    .map(shard -> new Pool(dataset.name(), name, shard))
+                    .toList();
+            if (parts.isEmpty() || stores.putIfAbsent(name, parts) != null) {
                 throw new IllegalArgumentException("give the store " + name + " once, with at least one shard");
             }
             return this;
         }
 
-        /** For how long a transaction waits for a store to open as the authority. */
+        /** For how long a connection waits for a router to give the first routes. */
         public Builder patience(Duration duration) {
             patience = duration;
             return this;
@@ -126,7 +149,7 @@ public final class SwitchbackDataSource implements DataSource {
             if (stores.isEmpty()) {
                 throw new IllegalStateException("a data source needs at least one store");
             }
-            return new SwitchbackDataSource(new Stores(dataset, stores, patience), null);
+            return new SwitchbackDataSource(Map.copyOf(stores), new RouteCache(dataset, patience), null);
         }
     }
 }

@@ -4,7 +4,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
-import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +17,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A router on a real socket. It gives out {@link #routes}; all else is answered by the script, and then by {@link #usual}. */
@@ -27,7 +25,6 @@ final class FakeRouter implements AutoCloseable {
     static final Reply HANG_UP = new Reply(0, "");
 
     final List<Seen> seen = new CopyOnWriteArrayList<>();
-    final AtomicInteger routesAsked = new AtomicInteger();
     final Queue<Reply> script = new ConcurrentLinkedQueue<>();
     volatile Function<Seen, Reply> usual = _ -> OK;
     volatile DatasetRoutes routes;
@@ -57,12 +54,6 @@ final class FakeRouter implements AutoCloseable {
         return URI.create("http://localhost:" + server.getAddress().getPort());
     }
 
-    List<SettleRequest> settles() {
-        return seen.stream()
-                .map(request -> Json.read(request.body(), SettleRequest.class))
-                .toList();
-    }
-
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             Reply reply = replyTo(new Seen(
@@ -86,7 +77,6 @@ final class FakeRouter implements AutoCloseable {
 
     private Reply replyTo(Seen request) {
         if (request.uri().endsWith("/routes")) {
-            routesAsked.incrementAndGet();
             return new Reply(200, Json.text(routes));
         }
         seen.add(request);

@@ -13,7 +13,8 @@ import java.util.List;
 import javax.sql.DataSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** Writes one of Quillmark's employees through a router, and reads her by SQL. Arguments: ROUTER TOKEN_FILE JDBC_URL... */
+/** Writes one of Quillmark's employees through a router, and reads her by SQL.
+ * Arguments: ROUTER TOKEN_FILE JDBC_URL..., with one URL on the router's SQL port for each shard. */
 public final class Greeter {
     private Greeter() {}
 

@@ -10,6 +10,7 @@ import picocli.CommandLine;
         subcommands = {
             SplitScenario.class,
             MoveScenario.class,
+            PortScenario.class,
             ReindexScenario.class,
             CostScenario.class,
             OverloadScenario.class,

@@ -28,6 +28,7 @@ final class Requests implements AutoCloseable {
     private final Rig rig;
     private final Stopwatch watch;
     private final Web router;
+    private final HikariDataSource plain;
     private final List<HikariDataSource> pools;
     private final SwitchbackDataSource wrapper;
     private int stamp;
@@ -37,7 +38,11 @@ final class Requests implements AutoCloseable {
         this.watch = watch;
         String token = Tokens.of(rig.fleet());
         router = new Web(rig.fleet().routers().getFirst(), token);
-        pools = rig.shards().urls().stream().map(Requests::pool).toList();
+        plain = rig.shards().pool(0, 1);
+        Shards port = Shards.onPort(rig.fleet(), "employees", rig.shards().count());
+        pools = IntStream.range(0, port.count())
+                .mapToObj(part -> port.pool(part, 1))
+                .toList();
         SwitchbackClient client = SwitchbackClient.builder()
                 .routers(List.of(URI.create(router.url())))
                 .token(token)
@@ -87,9 +92,8 @@ final class Requests implements AutoCloseable {
         watch.repeated(stage + "_huge_put", () -> router.call("PUT", huge, hugeEmployee()));
         watch.repeated(stage + "_huge_get", () -> router.call("GET", huge, ""));
         watch.repeated(stage + "_wrapped_sql", () -> rename(wrapper.getConnection(0), 1));
-        watch.repeated(stage + "_plain_sql", () -> rename(pools.getFirst().getConnection(), 1));
-        watch.repeated(
-                stage + "_plain_sql_of_1000", () -> rename(pools.getFirst().getConnection(), 1000));
+        watch.repeated(stage + "_plain_sql", () -> rename(plain.getConnection(), 1));
+        watch.repeated(stage + "_plain_sql_of_1000", () -> rename(plain.getConnection(), 1000));
     }
 
     void timeSearch() throws Exception {
@@ -99,6 +103,7 @@ final class Requests implements AutoCloseable {
 
     @Override
     public void close() {
+        plain.close();
         pools.forEach(HikariDataSource::close);
     }
 
@@ -134,16 +139,5 @@ final class Requests implements AutoCloseable {
 
     private static String list(int count, IntFunction<String> item) {
         return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(","));
-    }
-
-    private static HikariDataSource pool(String libpqUrl) {
-        URI url = URI.create(libpqUrl);
-        String[] login = url.getUserInfo().split(":", 2);
-        HikariDataSource pool = new HikariDataSource();
-        pool.setJdbcUrl("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath());
-        pool.setUsername(login[0]);
-        pool.setPassword(login[1]);
-        pool.setMaximumPoolSize(1);
-        return pool;
     }
 }

@@ -1,6 +1,8 @@
 package dev.switchback.lab.data;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.fleet.FleetInfo;
+import java.math.BigInteger;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -18,7 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Plain SQL on a store's shards, past the product. {@code urls} are libpq URLs with passwords. */
+/** Plain SQL on a store's shards, past the product, or on the parts of a dataset. {@code urls} are libpq URLs with passwords. */
 public record Shards(List<String> urls) {
     public static final String MAIN = "main";
 
@@ -35,6 +37,26 @@ public record Shards(List<String> urls) {
         return new Shards(Objects.requireNonNull(fleet.stores().get(store), store));
     }
 
+    /** A dataset on the routers' SQL ports, in so many parts. Each URL lists every router. */
+    public static Shards onPort(FleetInfo fleet, String dataset, int parts) {
+        return onPort(fleet, fleet.sql(), dataset, parts);
+    }
+
+    public static Shards onPort(FleetInfo fleet, List<String> ports, String dataset, int parts) {
+        String database = "postgresql://%s@%s/%s"
+                .formatted(URI.create(of(fleet).urls.getFirst()).getRawUserInfo(), String.join(",", ports), dataset);
+        return new Shards(IntStream.range(0, parts)
+                .mapToObj(part -> parts == 1 ? database : database + "." + part + "of" + parts)
+                .toList());
+    }
+
+    /** How many a move from {@code main} to that store has, if it keeps the rule. */
+    public static int links(FleetInfo fleet, String store) {
+        BigInteger from = BigInteger.valueOf(of(fleet).count());
+        BigInteger to = BigInteger.valueOf(of(fleet, store).count());
+        return from.multiply(to).divide(from.gcd(to)).intValueExact();
+    }
+
     public int count() {
         return urls.size();
     }
@@ -45,12 +67,22 @@ public record Shards(List<String> urls) {
 
     /** {@code options} is the query of the driver's URL, with its question mark. */
     public Connection connect(int shard, String options) throws SQLException {
-        URI url = URI.create(urls.get(shard));
-        String[] login = url.getUserInfo().split(":", 2);
-        return DriverManager.getConnection(
-                "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + options,
-                login[0],
-                login[1]);
+        return DriverManager.getConnection(jdbcUrl(shard) + options.replace('?', '&'));
+    }
+
+    /** With the login in its query. */
+    public String jdbcUrl(int shard) {
+        return urls.get(shard)
+                .replaceFirst("^\\w+://([^:]*):([^@]*)@([^?]*).*", "jdbc:postgresql://$3?user=$1&password=$2");
+    }
+
+    /** A pool that opens connections only as they are needed. */
+    public HikariDataSource pool(int shard, int size) {
+        HikariDataSource pool = new HikariDataSource();
+        pool.setJdbcUrl(jdbcUrl(shard));
+        pool.setMaximumPoolSize(size);
+        pool.setMinimumIdle(0);
+        return pool;
     }
 
     /** Runs the statements on all shards at once. */

@@ -80,6 +80,7 @@ public final class Applications implements AutoCloseable {
     }
 
     private void launch(String program, String store, FleetInfo fleet, Path logs) throws IOException {
+        Shards leave = Shards.onPort(fleet, "leave_requests", Shards.links(fleet, LeaveTables.NEW_STORE));
         ProcessBuilder command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx128m",
@@ -93,8 +94,8 @@ public final class Applications implements AutoCloseable {
         command.environment()
                 .putAll(Map.of(
                         "PORT", "0",
-                        "DATABASE_URLS",
-                                String.join(",", Shards.of(fleet, store).urls()),
+                        "DATABASE_URLS", String.join(",", Shards.of(fleet).urls()),
+                        "LEAVE_URLS", String.join(",", leave.urls()),
                         "SWITCHBACK_ROUTERS", String.join(",", fleet.routers()),
                         "SWITCHBACK_TOKEN_FILE", fleet.tokenFile()));
         processes.put(store, command.start());

@@ -24,6 +24,13 @@ public final class Bank implements AutoCloseable {
             CREATE TABLE transfers (id serial PRIMARY KEY, payer_id integer REFERENCES accounts, payee_id integer REFERENCES accounts, amount bigint);
             INSERT INTO accounts (holder, balance, version) SELECT 'founder', 0, 0 FROM generate_series(1, %d)""".formatted(FOUNDERS);
 
+    /** Counts the accounts whose balance is not what their transfers come to. */
+    public static final String UNBALANCED = """
+            SELECT count(*) FROM accounts a
+            LEFT JOIN (SELECT payee_id AS id, sum(amount) AS received FROM transfers GROUP BY 1) r USING (id)
+            LEFT JOIN (SELECT payer_id AS id, sum(amount) AS paid FROM transfers GROUP BY 1) p USING (id)
+            WHERE balance <> coalesce(received, 0) - coalesce(paid, 0)""";
+
     @Entity(name = "Account")
     @Table(name = "accounts")
     static class Account {

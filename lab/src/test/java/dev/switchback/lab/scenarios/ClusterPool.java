@@ -15,7 +15,12 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     /** JUnit closes it when the run ends. */
     private static final class Idle implements AutoCloseable {
         final Map<FleetSpec, Deque<Cluster>> clusters = Map.of(
-                Cluster.USUAL, new ConcurrentLinkedDeque<>(), Cluster.WITH_SEARCH, new ConcurrentLinkedDeque<>());
+                Cluster.USUAL,
+                new ConcurrentLinkedDeque<>(),
+                Cluster.ONE_LINK,
+                new ConcurrentLinkedDeque<>(),
+                Cluster.WITH_SEARCH,
+                new ConcurrentLinkedDeque<>());
 
         @Override
         public void close() {

@@ -2,25 +2,17 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.client.SwitchbackClient;
-import dev.switchback.client.SwitchbackDataSource;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Operator;
-import dev.switchback.lab.load.Tokens;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.net.URI;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.postgresql.ds.PGSimpleDataSource;
 
 /** Under load, a shard fails over to a real standby that its URL lists, and then back to one that it does not. */
 class FailoverIT extends OperationsScenario {
@@ -45,7 +37,7 @@ class FailoverIT extends OperationsScenario {
                 .containsExactly("old_server_answers");
         // The standby first, so that an agent which took any host that answers would fail.
         operator.run("readdress", SHARD, url(spare + "," + own));
-        SwitchbackDataSource wrapped = wrapperOver(spare + "," + own);
+        WrappedSql wrapped = closedAtTheEnd(new WrappedSql(cluster, DATASET, Side.values()));
         startLoad();
         start("--wait");
         Version before = putUntilAcknowledged(ANN, 1).version();
@@ -114,32 +106,13 @@ class FailoverIT extends OperationsScenario {
                 + first("main").getPath();
     }
 
-    private SwitchbackDataSource wrapperOver(String hosts) {
-        SwitchbackClient client = SwitchbackClient.builder()
-                .routers(cluster.fleet().routers().stream().map(URI::create).toList())
-                .token(Tokens.of(cluster.fleet()))
-                .build();
-        URI second = URI.create(cluster.shards().urls().getLast());
-        return SwitchbackDataSource.builder(client, DATASET)
-                .store("main", List.of(source(hosts), source(second.getHost() + ":" + second.getPort())))
-                .build();
-    }
-
-    private DataSource source(String hosts) {
-        String[] login = first("main").getUserInfo().split(":", 2);
-        PGSimpleDataSource source = new PGSimpleDataSource();
-        source.setUrl("jdbc:postgresql://" + hosts + first("main").getPath() + "?targetServerType=primary");
-        source.setUser(login[0]);
-        source.setPassword(login[1]);
-        return source;
-    }
-
-    private static void writeUntilCommitted(SwitchbackDataSource wrapped, int gross) {
-        await("wrapped SQL commits", () -> {
-            try (Connection connection = wrapped.getConnection(ANN);
-                    Statement statement = connection.createStatement()) {
-                return statement.executeUpdate(update(ANN, history(gross))) == 1;
-            } catch (SQLException notYet) {
+    private static void writeUntilCommitted(WrappedSql wrapped, int gross) {
+        await("SQL on the port commits", () -> {
+            try {
+                return wrapped.autoCommitted(ANN, update(ANN, history(gross)) + " RETURNING id")
+                                .size()
+                        == 1;
+            } catch (SqlSession.Failure notYet) {
                 return false;
             }
         });

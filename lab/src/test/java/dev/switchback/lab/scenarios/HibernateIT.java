@@ -3,7 +3,6 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.bank.Bank;
-import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,11 +39,7 @@ class HibernateIT extends SameNameScenario {
         long committed = first.done() + second.done() - failuresWithDefaults.size();
         assertThat(database().sum("SELECT count(*) FROM transfers")).isEqualTo(committed);
         assertThat(database().sum("SELECT count(*) FROM accounts")).isEqualTo(Bank.FOUNDERS + committed);
-        assertThat(database().sum("""
-                SELECT count(*) FROM accounts a
-                LEFT JOIN (SELECT payee_id AS id, sum(amount) AS received FROM transfers GROUP BY 1) r USING (id)
-                LEFT JOIN (SELECT payer_id AS id, sum(amount) AS paid FROM transfers GROUP BY 1) p USING (id)
-                WHERE balance <> coalesce(received, 0) - coalesce(paid, 0)""")).isZero();
+        assertThat(database().sum(Bank.UNBALANCED)).isZero();
         assertThat(database().sum("SELECT max(pg_column_size(id)) FROM accounts"))
                 .isEqualTo(Long.BYTES);
     }
@@ -63,13 +58,6 @@ class HibernateIT extends SameNameScenario {
     }
 
     private String jdbcUrl(String options) {
-        URI url = URI.create(database().urls().getFirst());
-        return "jdbc:postgresql://%s:%d%s?user=%s%s"
-                .formatted(
-                        url.getHost(),
-                        url.getPort(),
-                        url.getPath(),
-                        url.getUserInfo().replace(":", "&password="),
-                        options);
+        return database().jdbcUrl(0) + options;
     }
 }

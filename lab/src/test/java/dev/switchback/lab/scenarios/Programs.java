@@ -22,12 +22,18 @@ final class Programs {
     static String find(String name) {
         return Stream.concat(
                         Stream.of(System.getenv("PATH").split(File.pathSeparator)),
-                        Stream.of("../.cache/prometheus/usr/bin"))
+                        Stream.of("../.cache/prometheus/usr/bin", "../.cache/node/bin"))
                 .map(folder -> Path.of(folder, name).toAbsolutePath())
                 .filter(Files::isExecutable)
                 .findFirst()
                 .orElseThrow(() -> new AssertionError(name + " is not on the PATH; bin/test installs it"))
                 .toString();
+    }
+
+    /** A Python that comes first on the PATH may not see Debian's packages. */
+    static String pythonWithPsycopg() {
+        Path own = Path.of("../.cache/psycopg/bin/python3");
+        return Files.isExecutable(own) ? own.toString() : "/usr/bin/python3";
     }
 
     /** Below the range of outgoing connections, one of which could take the port before its server has. */

@@ -3,16 +3,21 @@ package dev.switchback.lab.scenarios;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.load.Tokens;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.sql.DataSource;
 
-/** An SQL application's pools behind the wrapper. It knows only the stores that it is given. */
+/** An SQL application's pools to the port, behind the wrapper. Given one store, it names that in its pools' URLs. */
 final class WrappedSql implements AutoCloseable {
+    private static final int POOL_SIZE = 10;
+
     private final List<HikariDataSource> pools = new ArrayList<>();
 
     private final SwitchbackDataSource source;
@@ -27,10 +32,9 @@ final class WrappedSql implements AutoCloseable {
                 .token(Tokens.of(cluster.fleet()))
                 .build();
         SwitchbackDataSource.Builder builder = SwitchbackDataSource.builder(client, dataset);
+        List<DataSource> parts = pools(cluster, routers, dataset, sides.length == 1 ? "." + sides[0].store : "");
         for (Side side : sides) {
-            builder.store(
-                    side.store,
-                    cluster.shards(side.store).urls().stream().map(this::pool).toList());
+            builder.store(side.store, parts);
         }
         source = builder.build();
     }
@@ -75,15 +79,17 @@ final class WrappedSql implements AutoCloseable {
         }
     }
 
-    private DataSource pool(String libpqUrl) {
-        URI url = URI.create(libpqUrl);
-        String[] login = url.getUserInfo().split(":", 2);
-        HikariDataSource pool = new HikariDataSource();
-        pool.setJdbcUrl("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath());
-        pool.setUsername(login[0]);
-        pool.setPassword(login[1]);
-        pool.setMinimumIdle(0);
-        pools.add(pool);
-        return pool;
+    /** One for each link, on the ports of those routers. */
+    private List<DataSource> pools(Cluster cluster, List<String> routers, String dataset, String pin) {
+        FleetInfo fleet = cluster.fleet();
+        List<String> ports = routers.stream()
+                .map(router -> fleet.sql().get(fleet.routers().indexOf(router)))
+                .toList();
+        Shards port =
+                new Shards(Shards.onPort(fleet, ports, dataset, Shards.links(fleet, Side.NEW.store)).urls().stream()
+                        .map(url -> url + pin)
+                        .toList());
+        IntStream.range(0, port.count()).forEach(part -> pools.add(port.pool(part, POOL_SIZE)));
+        return List.copyOf(pools);
     }
 }

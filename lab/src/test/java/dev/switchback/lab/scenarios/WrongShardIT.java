@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
+import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.load.Tokens;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.net.URI;
@@ -16,7 +17,6 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.ds.PGSimpleDataSource;
 
 /** A URL, or a wrapper's pool, that leads to another shard's database. */
 class WrongShardIT extends OperationsScenario {
@@ -79,8 +79,8 @@ class WrongShardIT extends OperationsScenario {
                 .routers(cluster.fleet().routers().stream().map(URI::create).toList())
                 .token(Tokens.of(cluster.fleet()))
                 .build();
-        List<DataSource> pools =
-                cluster.shards().urls().stream().map(WrongShardIT::source).toList();
+        Shards port = Shards.onPort(cluster.fleet(), DATASET, Cluster.SHARDS);
+        List<DataSource> pools = List.of(closedAtTheEnd(port.pool(0, 1)), closedAtTheEnd(port.pool(1, 1)));
         SwitchbackDataSource swapped = SwitchbackDataSource.builder(client, DATASET)
                 .store("main", pools.reversed())
                 .build();
@@ -95,7 +95,7 @@ class WrongShardIT extends OperationsScenario {
                     .isInstanceOfSatisfying(
                             SQLException.class,
                             refused -> assertThat(refused.getSQLState()).isEqualTo("08004"))
-                    .hasMessageContainingAll(ELSEWHERE, "main-0", "order");
+                    .hasMessageContainingAll("employees.1of2", "main", "order");
         }
         assertThat(session(1).texts(selectPay(ANN))).isEmpty();
     }
@@ -103,15 +103,5 @@ class WrongShardIT extends OperationsScenario {
     /** The controllers compare URLs as text, and the driver decodes this one. */
     private static String respelled(String url) {
         return url.replaceFirst("/switchback$", "/%73witchback");
-    }
-
-    private static DataSource source(String libpqUrl) {
-        URI url = URI.create(libpqUrl);
-        String[] login = url.getUserInfo().split(":", 2);
-        PGSimpleDataSource source = new PGSimpleDataSource();
-        source.setUrl("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath());
-        source.setUser(login[0]);
-        source.setPassword(login[1]);
-        return source;
     }
 }

@@ -13,8 +13,8 @@ import javax.sql.DataSource;
 
 /** The settings of both programs, from environment variables. */
 final class Environment {
-    private static final int MOST_CONNECTIONS = 40;
-    private static final int IDLE_CONNECTIONS = 5;
+    private static final int MOST_CONNECTIONS = 16;
+    private static final int IDLE_CONNECTIONS = 2;
     private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
     private static final String REPLY_TIMEOUT_SECONDS = "10";
 
@@ -32,15 +32,16 @@ final class Environment {
         return (authorities.isBlank() ? client : client.trust(Path.of(authorities))).build();
     }
 
-    /** A pool for each {@code postgresql://user:password@host:port/database}, in the order of the store's shards. */
-    static List<DataSource> shards() {
-        return urls("DATABASE_URLS").stream().<DataSource>map(Environment::pool).toList();
+    /** A pool for each {@code postgresql://user:password@host:port/database}. One URL may list several hosts. */
+    static List<DataSource> pools(String variable) {
+        return urls(variable).stream().<DataSource>map(Environment::pool).toList();
     }
 
     static HikariDataSource pool(URI url) {
-        String[] login = url.getUserInfo().split(":", 2);
+        String[] login = url.getAuthority().replaceFirst("@[^@]*$", "").split(":", 2);
         HikariDataSource pool = new HikariDataSource();
         pool.setJdbcUrl("jdbc:postgresql://" + url.getRawAuthority().replaceFirst(".*@", "") + url.getRawPath());
+        pool.addDataSourceProperty("loadBalanceHosts", "true");
         pool.setUsername(login[0]);
         pool.setPassword(login[1]);
         // During a move a commit keeps its connection until both stores have it, so the default of 10 is too few.
@@ -55,7 +56,7 @@ final class Environment {
     }
 
     private static List<URI> urls(String name) {
-        return Stream.of(variable(name).split(","))
+        return Stream.of(variable(name).split(",(?=\\s*\\w+://)"))
                 .map(String::strip)
                 .map(URI::create)
                 .toList();

@@ -2,7 +2,7 @@ package dev.switchback.examples.quillmark;
 
 import dev.switchback.client.SwitchbackDataSource;
 
-/** Ordinary SQL on {@code leave_requests}. All that the move asks of it is {@code forKey(employee)}. */
+/** Ordinary SQL on {@code leave_requests}. Its pools lead to the routers' SQL port, and {@code forKey(employee)} picks one. */
 final class LeaveApi {
     static final String DATASET = "leave_requests";
 

@@ -12,7 +12,7 @@ public final class LeaveService {
         LeaveApi.serve(
                 web,
                 SwitchbackDataSource.builder(Environment.client(), LeaveApi.DATASET)
-                        .store("leave", Environment.shards())
+                        .store("leave", Environment.pools("LEAVE_URLS"))
                         .build());
         web.listen(Environment.port());
     }

@@ -12,7 +12,7 @@ public final class Monolith {
     private Monolith() {}
 
     public static void main(String[] arguments) throws IOException {
-        List<DataSource> shards = Environment.shards();
+        List<DataSource> shards = Environment.pools("DATABASE_URLS");
         Web web = new Web();
 
         // The employees stay in this store, so their SQL goes straight to the shard.
@@ -35,7 +35,7 @@ public final class Monolith {
         LeaveApi.serve(
                 web,
                 SwitchbackDataSource.builder(Environment.client(), LeaveApi.DATASET)
-                        .store("main", shards)
+                        .store("main", Environment.pools("LEAVE_URLS"))
                         .build());
         web.listen(Environment.port());
     }

@@ -1,8 +1,8 @@
-package dev.switchback.client;
+package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.zaxxer.hikari.HikariDataSource;
+import dev.switchback.lab.data.Shards;
 import java.io.ByteArrayInputStream;
 import java.sql.Blob;
 import java.sql.Connection;
@@ -20,26 +20,17 @@ import java.util.stream.Stream;
 import javax.sql.DataSource;
 import javax.sql.rowset.serial.SerialBlob;
 import javax.sql.rowset.serial.SerialClob;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** The same calls are made on the plain driver and on the wrapper, and must have the same results. */
-class LikeTheDriverTest extends SqlFixture {
+/** The same calls are made on a plain server and through the port, and must have the same results. */
+class LikeTheDriverIT extends JdbcScenario {
     private static final String STATE = """
             SELECT concat_ws('|', current_setting('search_path'), current_setting('application_name'), current_setting('TimeZone'),
                              current_user, nullif(current_setting('app.tenant', true), ''), current_setting('transaction_isolation'))""";
 
-    private static final String SETTERS = """
-            CREATE FUNCTION log_in(text) RETURNS text RETURN set_config('app.tenant', $1, false) || set_config('app.now', '', true);
-            CREATE FUNCTION pick_team() RETURNS void LANGUAGE plpgsql AS $$
-            BEGIN SET SESSION app.team TO 'red'; SET search_path = b, public; END $$""";
-
-    private final FakeShard plain = new FakeShard();
-    private long epoch = 3;
+    private Shards plain;
 
     private interface Step {
         Object on(Connection connection) throws SQLException;
@@ -49,16 +40,25 @@ class LikeTheDriverTest extends SqlFixture {
         void on(Connection connection) throws SQLException;
     }
 
-    @BeforeEach
-    void furnish() {
-        // The begin function must not depend on the settings under test.
-        Stream.of(main, leave, plain).forEach(shard -> shard.execute("""
-                CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE files (id int, content oid);
-                GRANT USAGE ON SCHEMA switchbacksql_notes TO PUBLIC;
-                ALTER FUNCTION switchbacksql_notes.begin SECURITY DEFINER SET search_path = public"""));
+    @Override
+    String furniture() {
+        return "CREATE SCHEMA a; CREATE SCHEMA b; GRANT USAGE ON SCHEMA a, b TO PUBLIC; CREATE TABLE files (id int, content oid)";
     }
 
-    @Test
+    @BeforeEach
+    void makeAPlainDatabase() {
+        cluster.asSuperuser("main").execute("CREATE DATABASE plain OWNER switchback");
+        plain = new Shards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("[^/]*$", "plain")));
+        plain.execute(NOTES + furniture());
+    }
+
+    @AfterEach
+    void dropWhatTheNextScenarioWouldFind() {
+        cluster.asSuperuser("main").execute("DROP DATABASE plain WITH (FORCE)");
+        Stream.of(Side.values()).forEach(side -> store(side).execute("DROP SCHEMA a, b CASCADE"));
+    }
+
+    @Case
     void aSchemaThatWasRolledBackCanBeSetAgain() throws SQLException {
         assertThat(alike(
                         doing(connection -> connection.setAutoCommit(false)),
@@ -71,16 +71,15 @@ class LikeTheDriverTest extends SqlFixture {
                 .endsWith("public", "done", "[b]");
     }
 
-    @Test
+    @Case
     void aFunctionMayHaveAnAtomicBody() throws SQLException {
         String make =
                 "CREATE OR REPLACE FUNCTION two() RETURNS int BEGIN ATOMIC SELECT 1; SELECT CASE WHEN true THEN 2 END; END";
         assertThat(alike(execute(make), query("SELECT two()"))).endsWith("[2]");
-        assertThat(outcomes(both(), execute(make + "; END"), execute("CREATE PROCEDURE p() BEGIN ATOMIC END; END")))
-                .containsOnly("0A000");
+        alike(execute(make + "; END"), execute("CREATE OR REPLACE PROCEDURE p() BEGIN ATOMIC END; END"));
     }
 
-    @Test
+    @Case
     void aTransactionCanBeDeferrable() throws SQLException {
         Step modes = query("SELECT concat_ws('|', current_setting('transaction_isolation'),"
                 + " current_setting('transaction_read_only'), current_setting('transaction_deferrable'))");
@@ -109,7 +108,7 @@ class LikeTheDriverTest extends SqlFixture {
                 .endsWith("[repeatable read|off|on]");
     }
 
-    @Test
+    @Case
     void aTransactionsModesMayComeOneByOne() throws SQLException {
         Step modes = query("SELECT concat_ws('|', current_setting('transaction_isolation'), current_schema,"
                 + " current_setting('transaction_read_only'), current_setting('transaction_deferrable'))");
@@ -128,10 +127,10 @@ class LikeTheDriverTest extends SqlFixture {
         alike(manual, doing(connection -> connection.setSchema("b")), serializable, readOnly, modes);
         alike(manual, serializable, execute("SET TRANSACTION NONSENSE"), deferrable, modes);
         alike(manual, serializable, execute("INSERT INTO notes VALUES (1)"), readOnly, commit);
-        assertThat(main.ids()).containsExactly("1");
+        assertThat(ids()).containsExactly("1");
     }
 
-    @Test
+    @Case
     void whatResetAllTookFromASetterStaysGone() throws SQLException {
         alike(
                 doing(connection -> connection.setSchema("b")),
@@ -141,39 +140,7 @@ class LikeTheDriverTest extends SqlFixture {
                 query(STATE));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRoleOutlastsTheReplayOfTheSessionsUser(boolean sessionIsLost) throws SQLException {
-        Runnable leaveSession = sessionIsLost ? main::endSessions : this::handOver;
-        assertThat(alike(
-                        execute("RESET ROLE"),
-                        execute("SET SESSION AUTHORIZATION pg_monitor"),
-                        execute("SET ROLE pg_read_all_stats"),
-                        doing(connection -> leaveSession.run()),
-                        query("SELECT session_user || '|' || current_user")))
-                .endsWith("[pg_monitor|pg_read_all_stats]");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"transaction, done", "always, 25006"})
-    void readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo(String mode, String outcome) throws SQLException {
-        Step[] steps = {
-            doing(connection -> connection.setReadOnly(true)),
-            execute("INSERT INTO files VALUES (1)"),
-            query("SELECT 1"),
-            execute("INSERT INTO files VALUES (2)"),
-            doing(connection -> connection.setAutoCommit(false)),
-            execute("INSERT INTO files VALUES (3)")
-        };
-        List<PGSimpleDataSource> sources = List.of(main.source(), plain.source());
-        sources.forEach(source -> source.setReadOnlyMode(mode));
-
-        assertThat(outcomes(builder().store("main", sources.subList(0, 1)).build(), steps))
-                .isEqualTo(outcomes(sources.getLast(), steps))
-                .containsExactly("done", outcome, "[1]", outcome, "done", "25006");
-    }
-
-    @Test
+    @Case
     void settingsComeAndGoWithTheirTransactionsAndFollowEveryHandoff() throws SQLException {
         Map<String, Step> moves = new LinkedHashMap<>();
         for (String name : List.of("a", "b")) {
@@ -208,11 +175,12 @@ class LikeTheDriverTest extends SqlFixture {
         moves.put("state", query(STATE));
         List<String> names = List.copyOf(moves.keySet());
 
-        for (int seed = 0; seed < 20; seed++) {
+        // Ten seeds from each side.
+        for (int seed = authority() == Side.OLD ? 0 : 1; seed < 20; seed += 2) {
             Random random = new Random(seed);
             List<String> done = new ArrayList<>();
-            try (Connection expected = plain.source().getConnection();
-                    Connection wrapped = both().getConnection()) {
+            try (Connection expected = source(plain).getConnection();
+                    Connection wrapped = wrapped().getConnection()) {
                 for (int round = 0; round < 4; round++) {
                     Stream<String> chosen = random.ints(5, 0, names.size()).mapToObj(names::get);
                     Stream<String> ending = Stream.of(random.nextBoolean() ? "commit" : "rollback", "state", "commit");
@@ -232,32 +200,7 @@ class LikeTheDriverTest extends SqlFixture {
         }
     }
 
-    @Test
-    void anErrorThatMakesAPoolDropTheConnectionIsNotCalledRetryable() throws SQLException {
-        String unsupported = "SELECT count(*) FROM notes FOR UPDATE";
-        main.execute("""
-                CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE feature_not_supported; END';
-                CREATE CONSTRAINT TRIGGER refuse AFTER INSERT ON notes INITIALLY DEFERRED
-                  FOR EACH ROW WHEN (NEW.id = 13) EXECUTE FUNCTION refuse()""");
-        try (HikariDataSource below = new HikariDataSource()) {
-            below.setDataSource(main.source());
-            try (Connection connection =
-                    builder().store("main", List.of(below)).build().getConnection()) {
-                assertState("0A000", () -> FakeShard.texts(connection, unsupported));
-                assertState("0A000", () -> insert(connection, 13));
-                connection.setAutoCommit(false);
-                insert(connection, 1);
-                assertState("0A000", () -> FakeShard.texts(connection, unsupported));
-                assertState("25P02", () -> insert(connection, 2));
-                assertState("25P02", connection::commit);
-                insert(connection, 3);
-                connection.commit();
-            }
-        }
-        assertThat(main.ids()).containsExactly("3");
-    }
-
-    @Test
+    @Case
     void aLargeObjectMayBeTheFirstThingThatATransactionTouches() throws SQLException {
         byte[] content = {1, 2, 3};
         Step read = connection -> {
@@ -280,7 +223,7 @@ class LikeTheDriverTest extends SqlFixture {
                 .containsExactly("25P01", "done", "done", "done", "done", "3", "[3]");
     }
 
-    @Test
+    @Case
     void aBadSettingIsRefusedAtOnceAndChangesNothing() throws SQLException {
         assertThat(alike(
                         doing(connection -> connection.setTransactionIsolation(Connection.TRANSACTION_NONE)),
@@ -290,7 +233,7 @@ class LikeTheDriverTest extends SqlFixture {
                 .endsWith("[1]");
     }
 
-    @Test
+    @Case
     void aStatementClosesOnCompletion() throws SQLException {
         assertThat(alike(connection -> {
                     Statement statement = connection.createStatement();
@@ -301,108 +244,132 @@ class LikeTheDriverTest extends SqlFixture {
                 .containsExactly("true");
     }
 
-    @Test
-    void aConnectionThatCannotTakeItsLockAlongFailsAsALostOneDoes() throws SQLException {
-        try (Connection holder = both().getConnection();
-                Connection listener = both().getConnection();
-                Connection done = both().getConnection()) {
-            FakeShard.texts(holder, "SELECT pg_advisory_lock(42)");
-            update(listener, "LISTEN news");
-            FakeShard.texts(done, "SELECT pg_try_advisory_lock(43)");
-            FakeShard.texts(done, "SELECT pg_advisory_unlock_all()");
-            insert(holder, 1);
-            cutOver();
-
-            assertState("08003", () -> insert(holder, 2));
-            assertState("08003", () -> insert(listener, 3));
-            insert(done, 4);
-            assertThat(holder.isClosed()).isTrue();
-        }
-        assertThat(leave.ids()).containsExactly("4");
+    @Case
+    void aRoleOutlastsTheReplayOfTheSessionsUser() throws SQLException {
+        Shards superuser = cluster.asSuperuser("main");
+        String onPort = superuser
+                .urls()
+                .getFirst()
+                .replaceFirst("@.*", port().urls().getFirst().replaceFirst(".*@", "@"));
+        assertThat(outcomes(
+                        wrapping(source(new Shards(List.of(onPort)))),
+                        execute("RESET ROLE"),
+                        execute("SET SESSION AUTHORIZATION pg_monitor"),
+                        execute("SET ROLE pg_read_all_stats"),
+                        doing(connection -> handOver()),
+                        query("SELECT session_user || '|' || current_user")))
+                .endsWith("[pg_monitor|pg_read_all_stats]");
     }
 
-    @Test
-    void aSettingWhoseNameIsAParameterFollowsAHandoff() throws SQLException {
-        try (Connection connection = both().getConnection();
-                PreparedStatement set = connection.prepareStatement(
-                        "SELECT '{}'::jsonb ?? '?', /* ? */ ?, set_config(?::text, upper(?), false)")) {
-            set.setString(1, "port");
-            set.setString(2, "app.tenant");
-            set.setString(3, "acme");
-            set.execute();
-            for (String name : List.of("app.user", "app.team")) {
-                set.setString(2, name);
-                set.addBatch();
+    @Case
+    void readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo() throws SQLException {
+        for (var mode : Map.of("transaction", "done", "always", "25006").entrySet()) {
+            Step[] steps = {
+                doing(connection -> connection.setReadOnly(true)),
+                execute("INSERT INTO notes VALUES (1)"),
+                query("SELECT 1"),
+                execute("DELETE FROM notes"),
+                doing(connection -> connection.setAutoCommit(false)),
+                execute("INSERT INTO notes VALUES (3)")
+            };
+            List<PGSimpleDataSource> sources = List.of(source(port()), source(plain));
+            sources.forEach(source -> source.setReadOnlyMode(mode.getKey()));
+            plain.execute("DELETE FROM notes");
+
+            assertThat(outcomes(wrapping(sources.getFirst()), steps))
+                    .isEqualTo(outcomes(sources.getLast(), steps))
+                    .containsExactly("done", mode.getValue(), "[1]", mode.getValue(), "done", "25006");
+        }
+    }
+
+    @Case
+    void anyFirstStatementMaySetTheTransactionsMode() throws SQLException {
+        assertThat(alike(
+                        execute("SET default_transaction_read_only = on"),
+                        doing(connection -> connection.setAutoCommit(false)),
+                        execute("SET TRANSACTION READ WRITE"),
+                        execute("SET LOCAL transaction_isolation = 'repeatable read'"),
+                        execute("INSERT INTO notes VALUES (1)"),
+                        doing(Connection::commit)))
+                .containsOnly("done");
+    }
+
+    @Case
+    void aStatementWhoseResultChangesTypeIsPreparedAgain() throws SQLException {
+        assertThat(alike(connection -> {
+                    try (PreparedStatement read = connection.prepareStatement("SELECT id FROM files")) {
+                        for (String type : List.of("bigint", "integer")) {
+                            for (int i = 0; i < 8; i++) {
+                                read.executeQuery().close();
+                            }
+                            texts(connection, "ALTER TABLE files ALTER id TYPE " + type);
+                        }
+                        return read.executeQuery().next();
+                    }
+                }))
+                .containsExactly("false");
+    }
+
+    @Case
+    void aLockMayComeBeforeTheSnapshot() throws SQLException {
+        assertThat(alike(
+                        doing(connection -> connection.setAutoCommit(false)),
+                        execute("/* strictly */ SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"),
+                        execute("SET LOCAL lock_timeout = '1min'"),
+                        execute("LOCK TABLE files IN SHARE MODE"),
+                        doing(connection -> Stream.of(port(), plain)
+                                .forEach(other -> other.execute("INSERT INTO notes SELECT count(*) FROM notes"))),
+                        query("SELECT count(*) > 0 FROM notes"),
+                        doing(Connection::commit)))
+                .contains("[t]");
+    }
+
+    @Case
+    void aSwallowedErrorCommitsNothingAndASavepointMendsOne() throws SQLException {
+        alike(
+                doing(connection -> connection.setAutoCommit(false)),
+                execute("SAVEPOINT first"),
+                execute("INSERT INTO notes VALUES (1)"),
+                execute("INSERT INTO notes VALUES (1)"),
+                execute("ROLLBACK TO first"),
+                execute("INSERT INTO notes VALUES (2)"),
+                doing(Connection::commit),
+                execute("INSERT INTO notes VALUES (3)"),
+                execute("INSERT INTO notes VALUES (2)"),
+                doing(Connection::commit));
+        assertThat(ids()).containsExactly("2");
+    }
+
+    @Case
+    void aCommitBehindABackslashCountsWhereThatIsAnEscape() throws SQLException {
+        alike(
+                execute("INSERT INTO notes SELECT length('\\' || '; commit; --')"),
+                execute("SET standard_conforming_strings = off"),
+                execute("BEGIN; INSERT INTO notes SELECT length('\\''); COMMIT; --'"));
+        assertThat(ids()).containsExactly("1", "13");
+    }
+
+    @Case
+    void aFetchSizeLosesNoRow() throws SQLException {
+        Step rows = connection -> {
+            try (PreparedStatement statement = connection.prepareStatement("SELECT generate_series(1, 10)")) {
+                statement.setFetchSize(2);
+                int sum = 0;
+                for (ResultSet row = statement.executeQuery(); row.next(); ) {
+                    sum += row.getInt(1);
+                }
+                return sum;
             }
-            set.executeBatch();
-            cutOver();
-
-            assertThat(
-                            FakeShard.texts(
-                                    connection,
-                                    "SELECT current_setting('app.' || name, true) FROM unnest('{tenant,user,team}'::text[]) name"))
-                    .containsExactly("ACME", "ACME", "ACME");
-        }
-    }
-
-    @Test
-    void aSettingWhoseNameIsComputedIsNotLostInSilence() throws SQLException {
-        try (Connection lasting = both().getConnection();
-                Connection local = both().getConnection()) {
-            FakeShard.texts(lasting, "SELECT set_config('app.' || 'tenant', concat('7', true), false)");
-            FakeShard.texts(local, "SELECT set_config('app.' || 'tenant', concat('7', false), true)");
-            insert(lasting, 1);
-            cutOver();
-
-            assertState("08003", () -> insert(lasting, 2));
-            insert(local, 3);
-        }
-        assertThat(leave.ids()).containsExactly("3");
-    }
-
-    @Test
-    void whatAFunctionHasSetFollowsAHandoff() throws SQLException {
-        Stream.of(main, leave).forEach(shard -> shard.execute(SETTERS));
-        try (Connection connection = both().getConnection()) {
-            FakeShard.texts(connection, "SELECT log_in('acme'), pick_team()");
-            cutOver();
-
-            assertThat(
-                            FakeShard.texts(
-                                    connection,
-                                    "SELECT concat_ws(' ', current_setting('app.tenant'), current_setting('app.team'), current_schema)"))
-                    .containsExactly("acme red b");
-        }
-    }
-
-    @Test
-    void aLostSessionClosesTheConnectionOnlyIfAFunctionCouldHaveSetSomething() throws SQLException {
-        main.execute("""
-                CREATE FUNCTION briefly(id int) RETURNS void LANGUAGE plpgsql AS $$
-                BEGIN PERFORM set_config('app.user', abs(id)::text, true); SET LOCAL app.step = 1; END $$""");
-        try (Connection connection = both().getConnection()) {
-            insert(connection, 1);
-            main.endSessions();
-            insert(connection, 2);
-
-            main.execute(SETTERS);
-            FakeShard.texts(connection, "SELECT log_in('acme')");
-            main.endSessions();
-            assertState("08003", () -> insert(connection, 3));
-        }
-        assertThat(main.ids()).containsExactly("1", "2");
-    }
-
-    private void handOver() {
-        boolean toNew = ++epoch % 2 == 0;
-        (toNew ? main : leave).close();
-        (toNew ? leave : main).open(ticket(toNew ? NEW : OLD, epoch, 1));
-        route(toNew ? NEW : OLD, epoch, 1);
+        };
+        assertThat(alike(rows, doing(connection -> connection.setAutoCommit(false)), rows))
+                .containsExactly("55", "done", "55");
     }
 
     private List<String> alike(Step... steps) throws SQLException {
-        List<String> outcomes = outcomes(both(), steps);
-        assertThat(outcomes).isEqualTo(outcomes(plain.source(), steps));
+        plain.execute("DELETE FROM notes; DELETE FROM files");
+        port().execute("DELETE FROM files");
+        List<String> outcomes = outcomes(wrapped(), steps);
+        assertThat(outcomes).isEqualTo(outcomes(source(plain), steps));
         return outcomes;
     }
 
@@ -428,7 +395,7 @@ class LikeTheDriverTest extends SqlFixture {
     }
 
     private static Step query(String sql) {
-        return connection -> FakeShard.texts(connection, sql);
+        return connection -> texts(connection, sql);
     }
 
     private static Step execute(String sql) {
