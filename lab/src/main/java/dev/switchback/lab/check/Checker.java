@@ -53,8 +53,7 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
                         byKey.getOrDefault(key, List.of()),
                         snapshots.stream()
                                 .filter(snapshot -> snapshot.covers(key))
-                                .toList(),
-                        newShards > 0))
+                                .toList()))
                 .flatMap(List::stream)
                 .toList());
 

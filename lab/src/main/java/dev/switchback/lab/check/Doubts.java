@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 
 /**
  * One key's writes with an unknown outcome, and what they are called on to explain. Each can have happened once.
- * In a move, a misfit counts too, for the versions that it used up and for nothing else.
  *
  * <p>A <em>gap</em> is the time between two states that clients saw; gap {@code i} follows state {@code i}.
  */
@@ -22,15 +21,13 @@ final class Doubts {
     enum Effect {
         REMOVED,
         CREATED,
-        CHANGED,
-        /** It raised the version and left the content as it was. */
-        UNDONE;
+        CHANGED;
 
         boolean canComeFrom(Exchange write) {
             return switch (this) {
-                case REMOVED -> write.inDoubt() && write.kind() == Operation.Kind.DELETE;
-                case CREATED -> write.inDoubt() && write.kind() == Operation.Kind.PUT;
-                case CHANGED, UNDONE -> true;
+                case REMOVED -> write.kind() == Operation.Kind.DELETE;
+                case CREATED -> write.kind() == Operation.Kind.PUT;
+                case CHANGED -> true;
             };
         }
     }
@@ -44,14 +41,12 @@ final class Doubts {
     private final Map<Exchange, Integer> surfacedAt = new HashMap<>();
     private final List<Need> needs = new ArrayList<>();
 
-    Doubts(List<Exchange> exchanges, boolean moving) {
-        writes = exchanges.stream()
-                .filter(write -> write.inDoubt() || (moving && write.misfit()))
-                .toList();
+    Doubts(List<Exchange> exchanges) {
+        writes = exchanges.stream().filter(Exchange::inDoubt).toList();
         firstSent = writes.stream().mapToLong(Exchange::sent).min().orElse(Long.MAX_VALUE);
         for (Exchange write : writes) {
             for (Part part : Part.values()) {
-                if (write.inDoubt() && part.of(write.written()) != 0) {
+                if (part.of(write.written()) != 0) {
                     byValue.computeIfAbsent(part.of(write.written()), value -> new ArrayList<>())
                             .add(write);
                 }
@@ -69,10 +64,10 @@ final class Doubts {
         return surfacedAt.computeIfAbsent(write, first -> state) == state;
     }
 
-    /** The writes that a table can have held at some time in the span, no sooner than in the gap. */
-    Stream<Exchange> mayHaveHeld(int gap, long from, long to) {
+    /** The writes that a table can have held by that time, no sooner than in the gap. */
+    Stream<Exchange> mayHaveHeld(int gap, long to) {
         return writes.stream()
-                .filter(write -> write.sent() <= to && (write.inDoubt() || write.done() >= from))
+                .filter(write -> write.sent() <= to)
                 .filter(write -> surfacedAt.getOrDefault(write, Integer.MAX_VALUE) > gap);
     }
 

@@ -31,7 +31,7 @@ sealed interface Glimpse {
             return switch (effect()) {
                 case REMOVED -> !state.exists();
                 case CREATED -> state.exists();
-                case CHANGED, UNDONE ->
+                case CHANGED ->
                     exchange.condition() != Exchange.ALWAYS
                             && (!state.exists() || state.version != exchange.condition());
             };

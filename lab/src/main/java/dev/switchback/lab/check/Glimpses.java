@@ -4,7 +4,6 @@ import dev.switchback.lab.check.Doubts.Effect;
 import dev.switchback.lab.check.Doubts.Need;
 import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content;
-import dev.switchback.lab.history.Exchange;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -65,11 +64,7 @@ final class Glimpses {
     }
 
     private static boolean unseenWritesExplain(Glimpse.Stored stored, State before, int gap, Doubts doubts) {
-        return stored.follows(
-                before,
-                doubts.mayHaveHeld(gap, stored.from(), stored.to())
-                        .filter(Exchange::inDoubt)
-                        .toList());
+        return stored.follows(before, doubts.mayHaveHeld(gap, stored.to()).toList());
     }
 
     private static Violation violation(int key, Glimpse glimpse, State known) {

@@ -54,7 +54,7 @@ public final class LeaveChecker {
         byTicket.forEach((ticket, exchanges) -> {
             LeaveRow first = seeded.get(ticket);
             long firstContent = first == null ? Content.ABSENT : first.content();
-            violations.addAll(Register.check(ticket, firstContent, exchanges, snapshots, false));
+            violations.addAll(Register.check(ticket, firstContent, exchanges, snapshots));
         });
         return List.copyOf(violations);
     }
@@ -107,8 +107,7 @@ public final class LeaveChecker {
         long[] contents = new long[byTicket.keySet().stream().reduce(0, Math::max) + 1];
         byTicket(reading.rows(), "the tables at '" + reading.step() + "'")
                 .forEach((ticket, row) -> contents[ticket] = row.content());
-        return new Snapshot(reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of())
-                .ofNewStore(reading.mayServe(), reading.owedUntil());
+        return new Snapshot(reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of());
     }
 
     /** Each row must be a request that was made, be there once, and have an id that no other request ever had. */

@@ -23,20 +23,17 @@ import java.util.stream.LongStream;
 final class Register {
     private final int key;
     private final List<Exchange> exchanges;
-    private final boolean moving;
     private final Doubts doubts;
     private final List<Violation> violations = new ArrayList<>();
 
-    private Register(int key, List<Exchange> exchanges, boolean moving) {
+    private Register(int key, List<Exchange> exchanges) {
         this.key = key;
         this.exchanges = exchanges;
-        this.moving = moving;
-        this.doubts = new Doubts(exchanges, moving);
+        this.doubts = new Doubts(exchanges);
     }
 
-    static List<Violation> check(
-            int key, long firstContent, List<Exchange> exchanges, List<Snapshot> snapshots, boolean moving) {
-        return new Register(key, exchanges, moving).check(firstContent, snapshots);
+    static List<Violation> check(int key, long firstContent, List<Exchange> exchanges, List<Snapshot> snapshots) {
+        return new Register(key, exchanges).check(firstContent, snapshots);
     }
 
     private List<Violation> check(long firstContent, List<Snapshot> snapshots) {
@@ -58,8 +55,7 @@ final class Register {
                 if (snapshot.settled()) {
                     glimpses.add(stored);
                 } else {
-                    Unsettled.check(key, stored, states, doubts, awaitingUndo(snapshot))
-                            .ifPresent(violations::add);
+                    Unsettled.check(key, stored, states, doubts).ifPresent(violations::add);
                 }
             }
             exchanges.stream()
@@ -70,14 +66,6 @@ final class Register {
         }
         violations.addAll(doubts.unmet());
         return violations;
-    }
-
-    /** A write that meets a lock in the old store is in the new one until it is undone, and only then gets its 503. */
-    private List<Exchange> awaitingUndo(Snapshot snapshot) {
-        return exchanges.stream()
-                .filter(write -> snapshot.undoable() && write.isWrite() && write.status() == 503)
-                .filter(write -> write.sent() <= snapshot.to() && write.done() >= snapshot.from())
-                .toList();
     }
 
     private List<State> statesSeen(long firstContent) {
@@ -122,12 +110,7 @@ final class Register {
             writes.add(writer);
             checkExistence(before, writer, index - 1);
         } else if (state.content == before.content) {
-            Violation unexplained = Violation.ofKey(Promise.P1, key, state + " has a new version that no write made");
-            if (moving) {
-                doubts.need(new Need(Effect.UNDONE, index - 1, index - 1, state.latest(), () -> unexplained));
-            } else {
-                violations.add(unexplained);
-            }
+            report(Promise.P1, state + " has a new version that no write made");
         }
         for (Exchange write : writes) {
             if (write.condition() >= Versions.FIRST && (write.condition() != before.version || !before.exists())) {

@@ -5,7 +5,6 @@ import dev.switchback.lab.history.Exchange;
 import dev.switchback.protocol.data.Operation;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * P1 for a reading of one store of two, under load. It must hold all that a client had been told when it began. Beyond
@@ -14,8 +13,7 @@ import java.util.stream.Stream;
 final class Unsettled {
     private Unsettled() {}
 
-    static Optional<Violation> check(
-            int key, Glimpse.Stored stored, List<State> states, Doubts doubts, List<Exchange> awaitingUndo) {
+    static Optional<Violation> check(int key, Glimpse.Stored stored, List<State> states, Doubts doubts) {
         int told = states.size() - 1;
         while (told > 0 && states.get(told).latest() >= stored.from()) {
             told--;
@@ -25,9 +23,7 @@ final class Unsettled {
             if (state.writer != null && state.writer.sent() > stored.to()) {
                 break;
             }
-            List<Exchange> unseen = Stream.concat(
-                            doubts.mayHaveHeld(index, stored.from(), stored.to()), awaitingUndo.stream())
-                    .toList();
+            List<Exchange> unseen = doubts.mayHaveHeld(index, stored.to()).toList();
             boolean explained = stored.content() == Content.ABSENT
                     ? unseen.stream().anyMatch(write -> write.kind() == Operation.Kind.DELETE)
                     : stored.follows(state, unseen);

@@ -35,11 +35,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Deals two overlapping series of faults: one at random moments, and one aimed at the steps of the protocol. */
+/** Deals three overlapping series of faults: at random moments, at the steps of a migration, and at commits. */
 public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private static final List<String> ROLES = List.of(
             CONTROLLER, CONTROLLER, CONTROLLER, ROUTER, ROUTER, AGENT, AGENT, POSTGRES, POSTGRES, POSTGRES, OPENSEARCH);
@@ -55,8 +56,10 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
             LOST_REPLIES,
             FULL_DISK,
             Fault.REWRITE);
+    private static final List<Fault> OF_HOLDERS = List.of(KILL, SILENT_CRASH, PAUSE, PAUSE);
     private static final Set<Fault> OF_ONE_ROLE = Set.of(FAILOVER, Fault.READDRESS, Fault.REWRITE, Fault.SEARCH_SPLIT);
 
+    private static final Duration BETWEEN_HOLDERS = Duration.ofSeconds(12);
     private static final Duration ROUTER_STRANDED = Duration.ofSeconds(15);
     private static final Duration FAULTS_END_WITHIN = Duration.ofMinutes(3);
 
@@ -72,6 +75,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private final AtomicInteger holds = new AtomicInteger();
     private final AtomicInteger inForce = new AtomicInteger();
     private final AtomicBoolean armed = new AtomicBoolean();
+    private final AtomicReference<@Nullable Holder> hunted = new AtomicReference<>();
     private volatile String leader = "";
     private volatile boolean closed;
     private volatile long lastEndedNanos = System.nanoTime();
@@ -97,6 +101,12 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
             while (!closed) {
                 Waiting.sleep(rest(schedule));
                 dealAtRandom();
+            }
+        });
+        diary.inBackground(() -> {
+            for (int turn = 0; !closed; turn++) {
+                hunted.set(turn % 2 == 0 ? Holder.ROUTER : Holder.AGENT);
+                Waiting.sleep(BETWEEN_HOLDERS);
             }
         });
     }
@@ -300,6 +310,12 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     /** The step that has been hit least is the likeliest to be hit next, so that rare ones get their share. */
     private Relay.@Nullable Ambush onRequest(String caller, String server, byte[] bytes, int length) {
         String callerRole = machines.roleOf(caller);
+        Holder holder = hunted.get();
+        if (holder != null
+                && holder.lands(bytes, length, callerRole, machines.roleOf(server))
+                && hunted.compareAndSet(holder, null)) {
+            return () -> strikeHolder(holder, machines.named(caller));
+        }
         boolean takesSteps = callerRole.equals(AGENT) || caller.equals(Network.CLIENTS);
         Step step = takesSteps && armed.get()
                 ? Step.in(bytes, length, machines.roleOf(server)).orElse(null)
@@ -323,6 +339,19 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
             }
         });
         return () -> !sprung.getAndSet(true) && ambush(step, "after", caller, server) == LOST_REPLIES;
+    }
+
+    /** While the answer to its landing waits. Half of the faults outlast the time for which the new store waits for it. */
+    private boolean strikeHolder(Holder holder, Machine victim) {
+        Fault kind = pick(OF_HOLDERS, aim);
+        if (suits(kind, victim) && reserve(victim)) {
+            Runnable undo = strike(kind, victim, List.of(), holder.toString(), aim);
+            diary.inBackground(() -> {
+                Waiting.sleep(Duration.ofMillis(aim.nextInt(100, 8_000)));
+                undo.run();
+            });
+        }
+        return false;
     }
 
     /** Strikes one end of the step, or a bystander, while its message waits. */

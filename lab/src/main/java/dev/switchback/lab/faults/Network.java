@@ -17,7 +17,7 @@ final class Network {
     /** The loads and the operators. */
     static final String CLIENTS = "clients";
 
-    /** The programs that use wrapped SQL. */
+    /** The programs behind the service route. */
     static final String APPLICATIONS = "applications";
 
     static final String LOOPBACK = "127.0.0.1";

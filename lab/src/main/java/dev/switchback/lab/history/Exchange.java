@@ -65,11 +65,6 @@ public record Exchange(
         return isWrite() && status >= 500 && status != 503;
     }
 
-    /** Between two stores, such a write was committed in one, and undone at a higher version. */
-    public boolean misfit() {
-        return isWrite() && status == 422;
-    }
-
     @Override
     public String toString() {
         String asked =

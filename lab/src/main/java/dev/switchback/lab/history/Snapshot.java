@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
  *     the other store has yet to get, and that may never count.
  * @param contents the {@link Content} of each of the shard's keys, at index {@code key / shards}
  * @param unequalKeys records that the two layouts held differently, and rows that belonged to no record of this shard
- * @param undoable it is of a move's new store as an authority, which commits a write before the old one has judged it
  */
 @SuppressWarnings("ArrayRecordComponent") // Millions of boxed values would dwarf the history.
 public record Snapshot(
@@ -22,20 +21,7 @@ public record Snapshot(
         long from,
         long to,
         long[] contents,
-        List<Long> unequalKeys,
-        boolean undoable) {
-    public Snapshot(
-            String step,
-            int shard,
-            int shards,
-            boolean settled,
-            long from,
-            long to,
-            long[] contents,
-            List<Long> unequalKeys) {
-        this(step, shard, shards, settled, from, to, contents, unequalKeys, false);
-    }
-
+        List<Long> unequalKeys) {
     /** Which layouts should hold every record. */
     public enum Layouts {
         /** Before the copy has ended, and after a detach or {@code rollback --all}. */
@@ -67,13 +53,6 @@ public record Snapshot(
     /** For a layout that has been suspended since that moment, and so owes only what was acknowledged before it. */
     public Snapshot owedUntil(long moment) {
         return new Snapshot(step, shard, shards, settled, Math.min(from, moment), to, contents, unequalKeys);
-    }
-
-    /** As {@link #owedUntil}, for a move's new store. One that is suspended, or only a mirror, takes no client's write. */
-    public Snapshot ofNewStore(boolean mayServe, long owedUntil) {
-        return !mayServe || owedUntil < from
-                ? owedUntil(owedUntil)
-                : new Snapshot(step, shard, shards, settled, from, to, contents, unequalKeys, true);
     }
 
     public boolean covers(int key) {

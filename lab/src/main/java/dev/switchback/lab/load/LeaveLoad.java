@@ -97,10 +97,10 @@ public final class LeaveLoad extends Traffic {
     }
 
     @Override
-    public void checkpoint(Layouts store, boolean mayServe, LongSupplier owedUntil) {
+    public void checkpoint(Layouts store, LongSupplier owedUntil) {
         List<LeaveReading> read = LeaveTables.read(fleet, store, timeline.current(), false);
         long moment = owedUntil.getAsLong();
-        read.forEach(reading -> readings.add(reading.ofNewStore(mayServe, moment)));
+        read.forEach(reading -> readings.add(reading.owedUntil(moment)));
     }
 
     @Override

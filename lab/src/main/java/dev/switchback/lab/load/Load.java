@@ -153,10 +153,10 @@ public final class Load extends Traffic {
     }
 
     @Override
-    public void checkpoint(Layouts store, boolean mayServe, LongSupplier owedUntil) {
+    public void checkpoint(Layouts store, LongSupplier owedUntil) {
         List<Snapshot> read = stores.read(store, timeline.current());
         long moment = owedUntil.getAsLong();
-        read.forEach(snapshot -> snapshots.add(snapshot.ofNewStore(mayServe, moment)));
+        read.forEach(snapshot -> snapshots.add(snapshot.owedUntil(moment)));
     }
 
     @Override

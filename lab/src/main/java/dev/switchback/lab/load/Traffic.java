@@ -32,12 +32,8 @@ public abstract class Traffic implements AutoCloseable {
     /** Reads the tables by SQL while the load goes on, for {@link #check} to hold against the history. */
     public abstract void checkpoint(Layouts layouts);
 
-    /**
-     * Like the other {@code checkpoint}, for a move's new store, which may be suspended. It asks {@code owedUntil} after reading.
-     *
-     * @param mayServe whether it may be the authority for some slice
-     */
-    public abstract void checkpoint(Layouts store, boolean mayServe, LongSupplier owedUntil);
+    /** Like the other {@code checkpoint}, for a move's new store, which may be suspended. It asks {@code owedUntil} after reading. */
+    public abstract void checkpoint(Layouts store, LongSupplier owedUntil);
 
     /** Stops the load, reads the tables a last time, and gives every broken promise. */
     public abstract List<Violation> check(Layouts layouts);

@@ -17,6 +17,7 @@ import dev.switchback.lab.history.LeaveCall;
 import dev.switchback.lab.history.LeaveRow;
 import dev.switchback.lab.history.Search;
 import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.history.WalletCall;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.ControlLoad;
 import dev.switchback.lab.load.LeaveLoad;
@@ -24,6 +25,8 @@ import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Traffic;
 import dev.switchback.lab.load.Waiting;
+import dev.switchback.lab.load.WalletLoad;
+import dev.switchback.lab.torture.Subject.Table;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -56,6 +59,7 @@ final class Clients implements AutoCloseable {
     private final Load employees;
     private final Load staff;
     private final LeaveLoad leave;
+    private final WalletLoad wallets;
     private final SearchLoad searches;
     private final ControlLoad operators;
 
@@ -78,6 +82,7 @@ final class Clients implements AutoCloseable {
         staff = Load.start(
                 fleet, flat, 0, Stores.between(fleet, EAST, WEST, flat.shape()), "/v1/datasets/staff/records/");
         leave = LeaveLoad.start(fleet, seeded, seed, 0);
+        wallets = WalletLoad.start(fleet, seed);
         searches = SearchLoad.start(fleet, employees, Math.max(5, requestsPerSecond / 25));
         operators = new ControlLoad(
                 fleet,
@@ -89,8 +94,9 @@ final class Clients implements AutoCloseable {
         for (int step = 1; step <= RAMP_STEPS; step++) {
             int writes = requestsPerSecond * step / RAMP_STEPS / 2;
             employees.setRate(Math.max(1, writes * 30 / 100));
-            staff.setRate(Math.max(1, writes * 50 / 100));
+            staff.setRate(Math.max(1, writes * 44 / 100));
             leave.setRate(Math.max(1, writes * 16 / 100));
+            wallets.setRate(Math.max(1, writes * 6 / 100));
             Waiting.sleep(RAMP_STEP);
         }
     }
@@ -104,9 +110,28 @@ final class Clients implements AutoCloseable {
         return List.of(
                 new Subject.Split(fleet, employees, main),
                 new Subject.Rebuild(fleet, searches, main),
-                new Subject.Move("reshard", "staff", fleet, EAST, WEST, staff, main),
                 new Subject.Move(
-                        "extract", LeaveTables.DATASET, fleet, Shards.MAIN, LeaveTables.NEW_STORE, leave, main));
+                        "reshard", new Table("staff", "employees", "name", EAST, WEST), "id", fleet, staff, main),
+                new Subject.Move(
+                        "extract",
+                        new Table(
+                                LeaveTables.DATASET, LeaveTables.DATASET, "reason", Shards.MAIN, LeaveTables.NEW_STORE),
+                        "employee_id",
+                        fleet,
+                        leave,
+                        main),
+                new Subject.Move(
+                        "relocate",
+                        new Table(
+                                WalletLoad.DATASET,
+                                WalletLoad.DATASET,
+                                "owner",
+                                WalletLoad.FIRST_STORE,
+                                WalletLoad.SECOND_STORE),
+                        "id",
+                        fleet,
+                        wallets,
+                        main));
     }
 
     /** For when the faults have ended: no slice and no controller may be left behind. */
@@ -143,6 +168,7 @@ final class Clients implements AutoCloseable {
                         employees.check(holding.getOrDefault("split", Layouts.OLD)),
                         staff.check(holding.getOrDefault("reshard", Layouts.OLD)),
                         leave.check(holding.getOrDefault("extract", Layouts.OLD)),
+                        wallets.check(holding.getOrDefault("relocate", Layouts.OLD)),
                         ControlChecker.check(operators.calls()))
                 .flatMap(List::stream)
                 .toList();
@@ -154,6 +180,7 @@ final class Clients implements AutoCloseable {
                 "employees", employees.exchanges(),
                 "staff", staff.exchanges(),
                 "leave", leave.calls(),
+                "wallets", wallets.calls(),
                 "searches", searches.searches(),
                 "operators", operators.calls());
     }
@@ -170,7 +197,7 @@ final class Clients implements AutoCloseable {
     /** Why requests failed. */
     Map<String, Long> failures() {
         Map<String, Long> reasons = new TreeMap<>();
-        for (Traffic load : List.of(employees, staff, leave)) {
+        for (Traffic load : List.of(employees, staff, leave, wallets)) {
             load.failures()
                     .forEach((reason, count) -> reasons.merge(reason.replaceFirst(".*?: ", ""), count, Long::sum));
         }
@@ -183,8 +210,9 @@ final class Clients implements AutoCloseable {
                 searches;
                 employees;
                 staff;
-                leave) {
-            Stream.of(employees, staff, leave).forEach(load -> load.setRate(0));
+                leave;
+                wallets) {
+            Stream.of(employees, staff, leave, wallets).forEach(load -> load.setRate(0));
         }
     }
 
@@ -194,7 +222,8 @@ final class Clients implements AutoCloseable {
                 example,
                 example.replace("employees", "notices"),
                 example.replace("dataset: employees", "dataset: staff").replace("store: main", "store: " + EAST),
-                Resources.example("quillmark/leave-dataset.yaml"))) {
+                Resources.example("quillmark/leave-dataset.yaml"),
+                WalletLoad.createTables(fleet))) {
             commander.insist(new Command.Adopt(
                     DatasetFile.read(Path.of(rig.file("dataset.yaml", dataset))).dataset(), null));
         }
@@ -232,6 +261,7 @@ final class Clients implements AutoCloseable {
         return switch (call) {
             case Exchange exchange -> !exchange.failed();
             case LeaveCall request -> !request.exchange().failed();
+            case WalletCall transaction -> transaction.outcome() == WalletCall.Outcome.ANSWERED;
             case Search search -> !search.call().failed();
             case ControlCall.Write write -> write.outcome() == ControlCall.Outcome.COMMITTED;
             default -> true;

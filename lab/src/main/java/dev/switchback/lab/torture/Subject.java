@@ -34,6 +34,11 @@ sealed interface Subject {
         return new Table("employees", "employees", "name", Shards.MAIN, Shards.MAIN);
     }
 
+    /** A percentage that it can be cut over to. */
+    default int canary(SplittableRandom random) {
+        return random.nextInt(5, 75);
+    }
+
     /** The kinds of fault that {@link Detours} can deal it. */
     List<Fault> detours();
 
@@ -143,6 +148,11 @@ sealed interface Subject {
         }
 
         @Override
+        public int canary(SplittableRandom random) {
+            return 100;
+        }
+
+        @Override
         public String plan(int round) {
             return Resources.example(
                     round % 2 == 0 ? "quillmark/rebuild-index.yaml" : "quillmark/index-employees.yaml");
@@ -177,14 +187,8 @@ sealed interface Subject {
         }
     }
 
-    record Move(
-            String name,
-            String dataset,
-            FleetInfo fleet,
-            String firstStore,
-            String secondStore,
-            Traffic load,
-            MainStore main)
+    /** {@code first} is where its root table is in the first round. */
+    record Move(String name, Table first, String placementColumn, FleetInfo fleet, Traffic load, MainStore main)
             implements Subject {
         @Override
         public String plan(int round) {
@@ -193,7 +197,7 @@ sealed interface Subject {
                 dataset: %s
                 reversible_for: 14d
                 to: {store: %s, placement: {column: %s, rule: modulo}}
-                """.formatted(dataset, oldStore(round + 1), load instanceof Load ? "id" : "employee_id");
+                """.formatted(first.dataset(), oldStore(round + 1), placementColumn);
         }
 
         @Override
@@ -204,18 +208,12 @@ sealed interface Subject {
             }
             load.checkpoint(asInFirstRound(round, Layouts.OLD));
             ToLongFunction<String> owedUntil = suspensions.beforeReading(status.name());
-            boolean mayServe = status.slicesCutOver() > 0
-                    || status.phase() == MigrationStatus.Phase.CUTOVER
-                    || status.phase() == MigrationStatus.Phase.ROLLBACK;
-            load.checkpoint(
-                    asInFirstRound(round, Layouts.NEW), mayServe, () -> owedUntil.applyAsLong(Suspensions.ANY_LAYOUT));
+            load.checkpoint(asInFirstRound(round, Layouts.NEW), () -> owedUntil.applyAsLong(Suspensions.ANY_LAYOUT));
         }
 
         @Override
         public Table table(int round) {
-            return load instanceof Load
-                    ? new Table(dataset, "employees", "name", oldStore(round), oldStore(round + 1))
-                    : new Table(dataset, dataset, "reason", oldStore(round), oldStore(round + 1));
+            return new Table(first.dataset(), first.name(), first.textColumn(), oldStore(round), oldStore(round + 1));
         }
 
         @Override
@@ -240,6 +238,14 @@ sealed interface Subject {
             return load.acknowledgedWrites();
         }
 
+        /** A session on the SQL port needs a whole link in one store. */
+        @Override
+        public int canary(SplittableRandom random) {
+            int links = Shards.of(fleet, first.oldStore()).count()
+                    * Shards.of(fleet, first.newStore()).count();
+            return load instanceof Load ? Subject.super.canary(random) : 100 / links;
+        }
+
         /** It changes whenever a server of the old store restarts. */
         long oldRuns(int round) {
             return Shards.of(fleet, oldStore(round))
@@ -247,7 +253,7 @@ sealed interface Subject {
         }
 
         String oldStore(int round) {
-            return round % 2 == 0 ? firstStore : secondStore;
+            return round % 2 == 0 ? first.oldStore() : first.newStore();
         }
 
         /** Either store may lose writes that the other has. Only the new one may lose all, if it holds nothing else. */

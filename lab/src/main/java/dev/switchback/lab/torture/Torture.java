@@ -16,6 +16,7 @@ import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.job.Applications;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Authorities;
+import dev.switchback.lab.load.WalletLoad;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.WhenDown;
@@ -96,7 +97,7 @@ public final class Torture implements Callable<Integer> {
     @Option(
             names = "--when-down",
             paramLabel = "WHAT",
-            description = "The plans' when_down: suspend or wait. Default: wait for a seed that 5 divides.")
+            description = "The plans' when_down: suspend or wait. Default: suspend for a seed that 3 divides.")
     private @Nullable WhenDown whenDown;
 
     @Option(
@@ -157,7 +158,21 @@ public final class Torture implements Callable<Integer> {
     private Report runLocally(Rig rig) {
         int westShards = seed % 4 == 0 ? 3 : 1;
         var sizes = new FleetSpec(
-                        2, 2, 2, Map.of(LeaveTables.NEW_STORE, 1, Clients.EAST, 2, Clients.WEST, westShards), true)
+                        2,
+                        2,
+                        2,
+                        Map.of(
+                                LeaveTables.NEW_STORE,
+                                1,
+                                Clients.EAST,
+                                2,
+                                Clients.WEST,
+                                westShards,
+                                WalletLoad.FIRST_STORE,
+                                1,
+                                WalletLoad.SECOND_STORE,
+                                1),
+                        true)
                 .withSearchNodes(Objects.requireNonNullElse(searchNodes, seed % 2 == 0 ? 3 : 1));
         try (Machines machines = new Machines(rig.fleetFolder(), sizes, diary)) {
             FleetInfo fleet = Fleet.up(rig.fleetFolder());
@@ -195,7 +210,7 @@ public final class Torture implements Callable<Integer> {
     }
 
     private Terms terms() {
-        return new Terms(duration, rate, whenDown == null ? seed % 5 == 0 : whenDown == WhenDown.WAIT);
+        return new Terms(duration, rate, whenDown == null ? seed % 3 != 0 : whenDown == WhenDown.WAIT);
     }
 
     private void leaveEvidence(Rig rig, Map<String, List<?>> histories) throws IOException {

@@ -313,7 +313,7 @@ final class Tour {
     }
 
     private int percent() {
-        return subject instanceof Subject.Rebuild || random.nextBoolean() ? 100 : random.nextInt(5, 75);
+        return random.nextBoolean() ? 100 : subject.canary(random);
     }
 
     private static Predicate<MigrationStatus> in(Phase phase) {

@@ -114,21 +114,10 @@ class LeaveCheckerTest {
     }
 
     @Test
-    void onlyANewStoreThatServesMayHoldARequestAndOnlyUntilIts503() {
+    void noStoreEverHoldsARequestThatGot503() {
         write(Kind.PUT, 503, MADE);
-        var during = new LeaveReading("during", false, now + 1, now + 2, List.of(SEEDED, MADE));
-        readings.add(during.ofNewStore(true, Long.MAX_VALUE));
-        assertThat(broken()).isEmpty();
-
-        var after = new LeaveReading("after", false, now + 6, now + 7, List.of(SEEDED, MADE));
-        for (LeaveReading wrong : List.of(
-                during,
-                during.ofNewStore(false, Long.MAX_VALUE),
-                during.ofNewStore(true, now),
-                after.ofNewStore(true, Long.MAX_VALUE))) {
-            readings.set(0, wrong);
-            assertThat(broken()).as("%s", wrong).containsExactly(P1);
-        }
+        readings.add(new LeaveReading("during", false, now + 1, now + 2, List.of(SEEDED, MADE)));
+        assertThat(broken()).containsExactly(P1);
     }
 
     @Test

@@ -93,40 +93,27 @@ class MoveCheckerTest {
     }
 
     @Test
-    void theNewStoreMayHoldAWriteUntilItIsUndoneAndRefused() {
+    void noStoreEverHoldsAWriteThatIsRefused() {
         story.put(2, 10, 50).answered(503);
-        story.storedInNewStore(20, content(2));
+        story.put(3, 10, 50).answered(422);
         assertThat(story.broken()).isEmpty();
 
-        story.storedInNewStore(5, content(2));
-        story.storedInNewStore(51, content(2));
-        story.storedInNewStore(20, content(3));
-        story.storedInNewStore(20, Content.ABSENT);
-        assertThat(story.broken()).containsExactly(P1, P1, P1, P1);
+        story.storedUnderLoad(20, content(2));
+        story.storedUnderLoad(20, content(3));
+        assertThat(story.broken()).containsExactly(P1, P1);
     }
 
     @Test
     void aWriteThatWasNotAppliedIsNeverRead() {
         story.put(2, 10, 50).answered(503);
-        story.storedInNewStore(20, content(2));
         story.read(2, 1, 20, 30);
         assertThat(story.broken()).containsOnly(P1);
     }
 
     @Test
-    void aMisfitUsesUpVersions() {
-        story.put(2, 10, 30).answered(422);
-        story.storedUnderLoad(20, content(2));
-        story.put(3, 40, 50).ifMatch(0).answered(412);
-        story.read(1, 2, 60, 70);
-        assertThat(story.broken()).isEmpty();
-    }
-
-    @Test
-    void oneMisfitExplainsOneNewVersion() {
+    void aMisfitUsesUpNoVersion() {
         story.put(2, 10, 20).answered(422);
         story.read(1, 2, 30, 40);
-        story.read(1, 4, 50, 60);
         assertThat(story.broken()).containsExactly(P1);
     }
 

@@ -161,11 +161,6 @@ final class Story {
         snapshots.add(snapshots.removeLast().owedUntil(moment));
     }
 
-    void storedInNewStore(long at, long content) {
-        storedUnderLoad(at, content);
-        snapshots.add(snapshots.removeLast().ofNewStore(true, Long.MAX_VALUE));
-    }
-
     void layoutsDiffered() {
         snapshots.add(new Snapshot("test", 0, 1, true, 0, 0, new long[] {0, content(1)}, List.of((long) KEY)));
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class TortureIT {
-    private static final int MIGRATIONS = 4;
+    private static final int MIGRATIONS = 5;
 
     /** The limit leaves room for a stuck step to be reported as one. */
     @Test
@@ -30,6 +30,6 @@ class TortureIT {
         for (String steps : new String[] {"cutovers", "rollbacks", "contracts"}) {
             assertThat(report.get(steps).asLong()).as(steps).isGreaterThanOrEqualTo(MIGRATIONS);
         }
-        assertThat(report.get("operations_by_client").values()).hasSize(5).allMatch(answered -> answered.asLong() > 0);
+        assertThat(report.get("operations_by_client").values()).hasSize(6).allMatch(answered -> answered.asLong() > 0);
     }
 }
