@@ -23,7 +23,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | L9 | [A write that cascaded into a moving dataset was acknowledged with one copy](cascade-into-moving-dataset-not-settled.md) | fixed |
 | L9 | [Carrying a write to the other store deleted other rows, or never ended](landing-had-side-effects.md) | fixed |
 | L10 | [After a move's cutover, a transaction was kept in part, and a write was judged by a later one](transaction-settled-in-parts.md) | fixed |
-| L11 | [A detach while the old server was down left only a way on that lost writes](detach-while-old-server-down.md) | partly fixed |
+| L11 | [A detach while the old server was down left only a way on that lost writes](detach-while-old-server-down.md) | fixed |
 | L11 | [A dump that was restored while its server ran was trusted](restored-dump-trusted.md) | fixed |
 | L11 | [After contract, a new store that was restored to the middle of its copy was served](half-copied-store-served.md) | fixed |
 | L11 | [An old disk was served unasked if the new store came back empty](old-disk-taken-unasked.md) | fixed |
@@ -146,7 +146,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A mistake in a query, which OpenSearch answers with 500, was called an outage](mistaken-search-called-an-outage.md) | fixed |
 |  | [A move's contract crashed PostgreSQL 18](contract-crashes-postgresql-18.md) | fixed before any release had it |
 |  | [A move's design went on naming a partition that had gone](design-names-a-lost-partition.md) | fixed |
-|  | [A move's restored old store brought back what a TRUNCATE had removed](restore-undid-truncate.md) | partly fixed |
+|  | [A move's restored old store brought back what a TRUNCATE had removed](restore-undid-truncate.md) | fixed |
 |  | [A move's start and end were defeated by short, ordinary transactions](steps-took-a-second-lock.md) | fixed |
 |  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | fixed |
 |  | [A publication's row filter on a layout's table failed every update](publication-fails-updates.md) | partly fixed |
@@ -245,3 +245,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [rollback --all dropped the rows of a side table that one transaction had rewritten and altered](altered-side-table-not-kept.md) | fixed |
 |  | [The new store's return failed writes to the old one](readmit-fails-direct-sql.md) | fixed |
 |  | [A write that reached another move was acknowledged with one copy](other-move-not-awaited.md) | fixed |
+|  | [A restored disk brought back whatever had changed with no version](earlier-disk-judged-by-versions.md) | fixed |
+|  | [A disk from before an amendment kept its own definition, or lost a renamed rule](earlier-disk-keeps-its-definitions.md) | fixed |
+|  | [`start` emptied a detached store, and an earlier disk was never filled from it](../attaching-a-detached-store.md) | fixed |
+|  | [What earlier releases left was unsafe after an upgrade](what-earlier-releases-left.md) | partly fixed |

@@ -1,5 +1,5 @@
 # A detach while the old server was down left only a way on that lost writes
-Status: partly fixed. Row: L11. Checks: `admitted-rollback-needs-false-statement`
+Status: fixed, since [a detach can be lifted](../attaching-a-detached-store.md). Row: L11. Checks: `admitted-rollback-needs-false-statement`
 
 ## Who found it
 docs/moves.md admitted it. An independent tester (a model) wrote the check.

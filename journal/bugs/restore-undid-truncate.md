@@ -1,5 +1,5 @@
 # A move's restored old store brought back what a TRUNCATE had removed
-Status: partly fixed. Row: new. Checks: `operator-restore-undoes-truncate`
+Status: fixed, by [comparing content](earlier-disk-judged-by-versions.md), which replaced what follows. Row: new. Checks: `operator-restore-undoes-truncate`
 
 ## Who found it
 An independent tester (a model) of the operator's tools.

@@ -51,7 +51,7 @@ record ExtractionStory(Narrator narrator, int writesPerSecond) {
         narrator.letWritesRun(job);
 
         rig.restartWhatIsDown();
-        narrator.say("start, again: the server is back, and is emptied and copied afresh. Verified after %.1f s"
+        narrator.say("start, again: the server is back, and catches up. Verified after %.1f s"
                 .formatted(job.reattach().seconds()));
         job.checkpoint(Layouts.BOTH);
     }

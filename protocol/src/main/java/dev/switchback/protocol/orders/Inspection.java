@@ -53,7 +53,7 @@ public final class Inspection {
         }
     }
 
-    /** Checks that a detached move's new store may be filled afresh. The reply is an empty object, or a 409 with blockers. */
+    /** Checks that a detached move's new store may be attached again. The reply is an empty object, or a 409 with blockers. */
     public record OfReattach(
             String dataset,
             StoreSpec store,

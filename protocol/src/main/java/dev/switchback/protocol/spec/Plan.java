@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param placement in a move, how the new store's shards share the records; by default as the old ones do
  * @param detachAfter in a move, how long the new store may be out of reach before it is detached unasked. That
  *     ends an outage of writes with nobody on call; the gain was not measured. It is off because each write then has one
- *     copy, and the new store must be copied afresh. Set it where failed writes cost more than that. See
+ *     copy, until {@code start} has caught the new store up. Set it where failed writes cost more than that. See
  *     journal/suspending-a-new-store.md.
  * @param whenDown in a move, what writes do while a new store that has never served is out of reach. The controllers
  *     fill it in at the start.

@@ -1,0 +1,26 @@
+# A disk from before an amendment kept its own definition, or lost a renamed rule
+Status: fixed. Checks: `loss-amend-carries-outdated-definition` `loss-restore-loses-renamed-rule`
+
+## Who found it
+The README suspected the first and admitted the second. An independent tester (a model) wrote the checks.
+
+## How it showed
+A default was set to 1, the old store backed up, the default set to 2 and amended. After a restore `status` advised `amend`, which gave both stores 1.
+During a retype a unique constraint was renamed and amended. The restored shard ended with neither name, and took a duplicate.
+
+## Cause
+The refit took the disk's own unamended definition for a change that had come after `amend` looked. And within one database an amendment held only the drop of a renamed rule, since every shard had the new name already.
+
+## Fix
+A server that has restarted and lacks the amendment takes the amended definition over its own (`Redefiner.overrules`). Within one database the amendment also keeps each rule that all shards have gained, so an earlier disk
+builds it in the transaction that drops its forerunner. That shard is amended before it is readmitted.
+
+## Test
+`EarlierDiskTest.aDefinitionThatWasReplacedBeforeItsAmendmentGivesWayToTheAmendedOne` and `withinOneDatabaseItOpensOnlyWithTheRuleThatTookAnothersPlace`. Both failed without the fix.
+
+## Cost
+A disk that cannot take its amendment now stays closed, where it used to serve reads: until the cause is removed, or in one database until a rollback. The rule is built under the table's lock.
+A change that is made after `amend` has looked, on a server that restarts before its refit, is written over.
+
+## What failed on the way
+The first try took the rules from the list that `amend` already had, and the test still failed. A table that the migration replaces is not on that list, because contract takes its new rules along.

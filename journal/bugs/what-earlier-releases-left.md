@@ -1,0 +1,23 @@
+# What earlier releases left was unsafe after an upgrade
+Status: partly fixed. Checks: none
+
+## Who found it
+The README admitted seven cases. None had been run.
+
+## Each case
+| Left behind | Now | Test |
+|---|---|---|
+| A detached store that was emptied, by a release that did not note the detach | Its layout is younger than the move's links, which any release's log shows. A disk from before that layout is held until the copy is whole, and the stored epoch of the detach is gone. | `DetachesTest.aStoreThatAnEarlierReleaseEmptied...` |
+| Earlier functions, behind a renamed column | The refit takes the rename back and makes it again in its own transaction. Readers wait while the functions are made. | `AmendTest.norWhereAColumnWasRenamed` |
+| A store with no `sslmode` | No connection is made, and the agent is not ready, which stops a rolling upgrade at the first one. | `TlsSettingsTest`, `ShardsTest` |
+| Rights from default privileges | `extra_grants` blocks the gates until they are revoked, or given in the old store and amended. Revoking them unasked could stop an application. Only tables, partitions and sequences are looked at. | `NoWiderRightsTest` |
+| A move that names no `when_down` | It waits, as it did when it began. | `SuspensionsTest` |
+| A move whose triggers were never checked for a canary | It gets none until `amend` has checked them. | `HandoffsTest`, `AmendedBehaviourTest` |
+
+## What failed on the way
+- **A version that is used twice on a disk with format 2's triggers** stays. Upgrading before the admission was written and taken out again: it marks the same suspects that [must keep their versions](version-used-twice.md) when a stopped fleet
+  is upgraded. Only the controllers could know that the shard had been upgraded before, and they keep no record of a shard's format.
+- **After a dropped or retyped column, or a changed key,** the earlier functions still serve. Refusing all traffic instead would turn an upgrade into an outage, for a migration that is blocked already. So the calls that fall back on earlier
+  functions stay too.
+- **An index's round that an upgrade interrupts** could not be made to end void. `FeedTest.aRoundThatAnUpgradeInterruptsEndsWithAVerdict` passes from formats 2, 3 and 4 with no change, so nothing was changed. It imitates those formats, and runs none of their programs.
+- A trigger that reads `pg_trigger_depth()` under a key's action is still looked for only by `plan`.
