@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
-import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.Stamp;
@@ -274,7 +273,7 @@ class AmendTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void valuesThatARollbackLeftInTheMirrorAreReportedAndCanBeTakenBack(boolean readmitted) throws SQLException {
+    void valuesThatARollbackLeftInTheMirrorComeBackWithTheAmendment(boolean readmitted) throws SQLException {
         try (MoveRig rig = moving().cutOver()) {
             rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
             Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red' WHERE id = 1"));
@@ -284,9 +283,7 @@ class AmendTest {
                 rig.readmit().awaitRoutes();
             }
 
-            assertThat(rig.amend().faultyKeys("differences")).containsExactly("1");
-
-            assertThat(rig.repair(RepairSource.NEW).faults()).isEmpty();
+            assertThat(rig.amend().faults()).isEmpty();
             assertThat(rig.records().get(List.of("1"))).contains("red");
         }
     }

@@ -118,6 +118,20 @@ class OwnZoneTest {
     }
 
     @Test
+    void andSoItIsInTheOtherStoreOfAMove() throws SQLException {
+        String body = "{\"slot\": {\"at\": \"2026-03-02T16:00:00-05:00\"}}";
+        try (MoveRig rig = new MoveRig(SLOTS + zoned("DATABASE", "America/New_York"), TABLES)) {
+            rig.next.add(Database.newStore());
+            rig.next.getFirst().alter(zoned("DATABASE", "America/New_York"));
+            Rig.served(rig.send(Operation.Kind.PUT, "1", body));
+            Rig.served(rig.start().fill().send(Operation.Kind.PUT, "2", body));
+            Rig.served(rig.verify().cutOver().send(Operation.Kind.PUT, "3", body));
+            assertThat(rig.verify().faults()).isEmpty();
+            assertThat(rig.old.texts("SELECT id FROM visits")).hasSize(3);
+        }
+    }
+
+    @Test
     void planRefusesANewStoreInAnotherZone() throws SQLException {
         Plan plan = Fixtures.plan(Json.MAPPER.readTree("{\"keep\": [\"visits\", \"stops\"]}"));
         try (Rig rig = new Rig(SCHEMA + zoned("DATABASE", "Asia/Tokyo"), TABLES).adopt();

@@ -124,6 +124,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
                         .with("entries", scope.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
+                + "\n" + new AddedCode(blueprint).functions(scope)
                 + "\n" + scope.render("move/move_effects#functions")
                 + "\n" + scope.render("move/move_transactions#functions")
                 + "\n" + scope.render("move/move_steps#functions")
@@ -140,6 +141,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 + new OneRecordCode(blueprint, layouts.form())
                         .withUpdate(scope)
                         .with("pinSession", new SessionPins(blueprint).ensure())
+                        .with("hasAddedColumns", new AddedCode(blueprint).hasAddedColumns())
                         .with("moneyClause", exact ? "SET " + RecordForm.MONEY : "")
                         .with("pinMoney", exact ? "set_config('lc_monetary', 'C', true)" : "NULL")
                         .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
@@ -211,6 +213,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         return blueprint
                 .scope()
                 .with("pinned", layouts.form().pinned(blueprint.scope()))
+                .with("isExact", layouts.form().exact())
                 .with("rowsAreRecords", rowsAreRecords(blueprint));
     }
 

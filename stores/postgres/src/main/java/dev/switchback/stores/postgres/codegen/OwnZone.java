@@ -56,7 +56,7 @@ public record OwnZone(
     /** For a script that creates the dataset's functions. */
     static String functions(Session session, Names names) {
         OwnZone found = read(session, names);
-        String zone = Objects.requireNonNullElse(found.given, found.ofLog);
+        String zone = found.guessed();
         return (found.isKept ? "" : function(names, found.isAllUtc(zone) ? null : zone)) + "\n"
                 + switching(names.scope())
                         .with(
@@ -82,7 +82,7 @@ public record OwnZone(
     /** Runs statements of a transaction in this zone, which the user's checks may read. */
     public static void execute(Session session, Names names, String statements) {
         OwnZone found = read(session, names);
-        String zone = Objects.requireNonNullElse(found.held, "UTC");
+        String zone = found.isKept ? Objects.requireNonNullElse(found.held, "UTC") : found.guessed();
         session.execute("SET LOCAL TimeZone = %s;\n%s\nSET LOCAL TimeZone = %s"
                 .formatted(Sql.literal(zone), statements, Sql.literal(found.ofSession)));
     }
@@ -115,6 +115,10 @@ public record OwnZone(
 
     private static OwnZone read(Session session, Names names) {
         return session.records(query(names), OwnZone.class).getFirst();
+    }
+
+    private String guessed() {
+        return Objects.requireNonNullElse(given, ofLog);
     }
 
     private String wanted(Server server) {

@@ -19,6 +19,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Shadows;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -153,7 +154,7 @@ record Destination(
         run(standIn.create());
         session.texts("SELECT set_config(?, 'on', true)", Transplant.LANDING);
         for (Origin.Sample sample : samples) {
-            add(standIn, sample);
+            add(standIn, sample, names);
         }
         Layout sampled = new Layout(
                 request.layout().id(), request.layout().name(), next.store(), standIn.tables(), null, null, Epoch.NONE);
@@ -165,9 +166,9 @@ record Destination(
                 .beside(session, next, expansion, false);
     }
 
-    private void add(SampledRecords standIn, Origin.Sample sample) {
+    private void add(SampledRecords standIn, Origin.Sample sample, Names names) {
         try {
-            session.execute(standIn.add(sample.records()));
+            OwnZone.execute(session, names, standIn.add(sample.records()) + ";");
         } catch (StoreException e) {
             throw e.kind() != StoreException.Kind.REJECTED
                     ? e

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.codegen.AddedCode;
 import dev.switchback.stores.postgres.codegen.Carry;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
@@ -17,6 +18,9 @@ record AddedValues(Site site, Installed installed, Carry carry) {
     void find(LockAttempt attempt) {
         if (!carry.hasTablesToScan()) {
             return;
+        }
+        try (Session session = site.server().background()) {
+            AddedCode.takeUpKeptValues(session, site.names());
         }
         Keys keys = carry.blueprint().keys();
         Scope scope = keys.scope();

@@ -66,6 +66,7 @@ BEGIN
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
   END IF;
+  _ignored := ${code}.keep_added(_parcel, _items);
   IF ${hasSequences} THEN
     _ignored := ${code}.note_sequences_ahead(_link, _parcel.sequences::bigint[]);
   END IF;

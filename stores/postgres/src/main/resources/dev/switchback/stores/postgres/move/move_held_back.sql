@@ -61,7 +61,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.store_held_back(_link integer, _all boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _items ${code}.item[] := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, record::${code}.record, 1, false)::${code}.item
+  _items ${code}.item[] := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, ${code}.record_of(record), 1, false)::${code}.item
                                  FROM ${code}.held_back WHERE clash OR _all);
 BEGIN
   IF NOT ${code}.store_as_one(_link, _items, EXISTS (SELECT FROM ${code}.held_back WHERE clash)) THEN

@@ -42,7 +42,7 @@ BEGIN
   FOREACH _item IN ARRAY _items LOOP
     IF _item.unfit THEN
       RAISE check_violation USING MESSAGE = CASE WHEN _item.record::text IS NULL
-        THEN 'it has a value that a type of this store lacks, which amend may give it'
+        THEN 'it has a value that a type of this store reads as another, or lacks, which amend may give it'
         ELSE 'its rows hold something that the record cannot tell exactly' END;
     END IF;
   END LOOP;
@@ -107,7 +107,7 @@ DECLARE
   _ignored text;
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
-  FOR _step IN SELECT xid, array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
+  FOR _step IN SELECT xid, array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records, bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY xid, step ORDER BY xid, step LOOP
     IF _step.xid IS DISTINCT FROM _xid THEN
       _xid := _step.xid;
@@ -339,7 +339,8 @@ BEGIN
       FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.records::text[]) AS written) sent, LATERAL (SELECT (sent.key).*) k
       WHERE ${versionMatches} AND t.record IS NULL AND sent.key IN (SELECT key FROM unnest(_items) WHERE unfit);
     END IF;
-    PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_items)));
+    PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_items))),
+            ${code}.keep_added(_parcel, ARRAY(SELECT i FROM unnest(_items) i WHERE key NOT IN (SELECT unnest(_refused))));
   END IF;
 END $switchback$;
 

@@ -148,8 +148,10 @@ DECLARE
   _slices integer[];
 BEGIN
   SELECT * INTO _records, _unfit FROM ${code}.read_out(_keys);
+  _parcel.records := _records;
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
-    _records := ARRAY(SELECT CASE WHEN m.kept THEN m.record::${code}.record ELSE r.record END
+    -- As they came, since this store may read them otherwise.
+    _parcel.records := ARRAY(SELECT CASE WHEN m.kept THEN m.record ELSE r.record::text END
                       FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r CROSS JOIN LATERAL (SELECT (r.key).*) k
                       LEFT JOIN LATERAL (SELECT true AS kept, t.record FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0) m ON true);
   END IF;
@@ -158,8 +160,7 @@ BEGIN
   _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket) || ${code}.amendment()::bigint;
   _parcel.size := cardinality(_keys);
   _parcel.keys := _keys;
-  _parcel.records := _records;
-  _parcel.unfit := _unfit;
+  _parcel.unfit := ${code}.with_added(_link, _keys, _unfit::text);
   _parcel.units := _units;
   _parcel.sequences := CASE WHEN ${hasSequences} THEN ${code}.sequences() END;
   RETURN _parcel;
@@ -167,12 +168,12 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.unpack(_parcel ${code}.parcel) RETURNS ${code}.item[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
-  _unfit ${code}.key[] := _parcel.unfit;
+  _unfit ${code}.key[] := ${code}.unfit_keys(_parcel);
   _ignored text := ${code}.require_same_amendment(_parcel.stamps::bigint[]);
 BEGIN
   RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit))::${code}.item
                FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
-                            unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::${code}.record[]) AS record,
+                            unnest(_parcel.counters::bigint[]) AS counter, ${code}.exact_record_of(unnest(_parcel.records::text[])) AS record,
                             unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) i);
 EXCEPTION WHEN ${dataErrors} THEN
   -- A value that the types here do not know yet, as of an enum, is its own record's trouble and must not stop the others.
@@ -181,13 +182,6 @@ EXCEPTION WHEN ${dataErrors} THEN
                      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
                                   unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::text[]) AS written,
                                   unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) sent OFFSET 0) i);
-END $switchback$;
-
-CREATE FUNCTION ${code}.read_record(_written text) RETURNS ${code}.record LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN _written::${code}.record;
-EXCEPTION WHEN ${dataErrors} THEN
-  RETURN NULL;
 END $switchback$;
 
 -- A number for each key, shared by the keys that transactions tie together. They land, or are undone, as one.

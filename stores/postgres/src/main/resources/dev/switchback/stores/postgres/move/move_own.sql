@@ -2,14 +2,14 @@
 -- changed nothing, and the entry in the outbox then goes the way of move_outbox.sql, which has the last word on everything unusual.
 
 -- name: functions
--- Null for a record that is large, or whose rows hold more than it can tell. _record will do if it _is_its_row: anything else may
+-- Null for a record that is large, or whose rows hold or may hold more than it can tell. _record will do if it _is_its_row: anything else may
 -- depend on how money is spelled.
 CREATE FUNCTION ${code}.pack_own(k ${code}.key, _record ${code}.record, _is_its_row boolean) RETURNS text[] LANGUAGE plpgsql ${moneyClause} AS $switchback$
 DECLARE
   _read record;
   _written text;
 BEGIN
-  IF pg_column_size(_record) > ${ownBytes} THEN
+  IF pg_column_size(_record) > ${ownBytes} OR ${hasAddedColumns} THEN
     RETURN NULL;
   END IF;
   IF _is_its_row IS NOT TRUE THEN
@@ -45,7 +45,7 @@ BEGIN
     _ignored := ${code}.guard_landing();
   END IF;
   k := _key;
-  _given := _written;
+  _given := ${code}.exact_record_of(_written);
   _ignored := ${code}.lock_link(_link);
   _ignored := set_config('lock_timeout', '1ms', true);
 

@@ -138,6 +138,7 @@ RETURNS text LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchbac
 #variable_conflict use_column
 DECLARE
   _items ${code}.item[];
+  _reason text;
 BEGIN
   IF NOT ${code}.lock_lost(_link, _run, _xid, _number) THEN
     RETURN NULL;
@@ -147,7 +148,9 @@ BEGIN
                   WHERE i.epoch > 0 AND NOT EXISTS (
                     SELECT FROM ${state}.versions t
                     WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
-  RETURN CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
+  _reason := CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
+  PERFORM ${code}.keep_added(_parcel, _items) WHERE _reason IS NULL;
+  RETURN _reason;
 END $switchback$;
 
 -- In a transaction of its own, after that of the roll forward has committed.

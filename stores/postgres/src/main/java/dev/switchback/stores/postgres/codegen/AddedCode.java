@@ -1,0 +1,66 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+
+/** Fills in move_added.sql, which gives the values in an added column their second copy before {@code amend}. */
+public record AddedCode(Blueprint blueprint) {
+    private static final String TEMPLATES = "move/move_added#";
+    private static final int RECORDS_AT_ONCE = 200;
+
+    /** For a store that has just been given an amendment's columns. An earlier release's functions have kept nothing. */
+    public static void takeUpKeptValues(Session session, Names names) {
+        if (!session.hasRelation(names.code() + ".added_columns")) {
+            return;
+        }
+        String takeUp = names.scope().render(TEMPLATES + "take_up");
+        Optional<List<String>> last = Optional.empty();
+        do {
+            last = session.query(
+                            takeUp,
+                            row -> Optional.ofNullable(Parcels.texts(row, 1)),
+                            Parcels.parameters(last.orElse(null), RECORDS_AT_ONCE))
+                    .getFirst();
+        } while (last.isPresent());
+    }
+
+    String functions(Scope scope) {
+        Keys keys = blueprint.keys();
+        return StoreCode.storing(scope)
+                .with(
+                        "knownColumns",
+                        Sql.list(
+                                blueprint.tables(),
+                                table -> "(%s, %s, %s, %s)"
+                                        .formatted(
+                                                Sql.literal(table.name()),
+                                                Sql.textArray(table.key()),
+                                                Sql.textArray(table.identity()),
+                                                Sql.textArray(Table.names(
+                                                        table.table().columns())))))
+                .with("keyOfKept", Sql.columns("_kept.", keys.parts()))
+                .with(
+                        "addedBetween",
+                        keys.between(
+                                "t.*",
+                                keys.names().move() + ".added",
+                                keys.parts(),
+                                "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
+                .render(TEMPLATES + "functions");
+    }
+
+    /** A condition that the planner turns into a constant. */
+    String hasAddedColumns() {
+        return blueprint
+                .scope()
+                .with("scans", blueprint.pins().scans(blueprint.tables()))
+                .fill("(${code}.has_added_columns() AND (true OR EXISTS (${scans})))");
+    }
+}

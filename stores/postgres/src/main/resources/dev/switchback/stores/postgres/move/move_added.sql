@@ -1,0 +1,178 @@
+-- The second copy of the values in a column that was added during a move, and that no record holds until amend.
+--
+-- They travel as text beside their record, and the mirror keeps them in the table added. It returns them with the
+-- record to a store that has lost them. A record's rows are an array of {relation, identity, values}, in the terms of
+-- the store that has the column, and are marked as returned on their way back.
+
+-- name: functions
+CREATE TYPE ${code}.addition AS (key ${code}.key, rows jsonb);
+
+CREATE VIEW ${code}.added_columns AS
+  SELECT relation, key, identity, attname::text COLLATE "default" AS name
+  FROM (VALUES ${knownColumns}) t(relation, key, identity, known),
+    LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0 AND NOT attisdropped
+               AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
+
+-- IMMUTABLE has this asked only when its caller is planned. The scans beside its call make that plan depend on the tables.
+CREATE FUNCTION ${code}.has_added_columns_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${code}.added_columns);
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_added_columns() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.has_added_columns_now();
+END $switchback$;
+
+-- An expression: these columns of the row t, as an object of texts.
+CREATE FUNCTION ${code}.as_texts(_names text[]) RETURNS text LANGUAGE sql IMMUTABLE AS $switchback$
+  SELECT format('jsonb_object(%L::text[], ARRAY[%s])', _names, string_agg(format('t.%I::text', name), ', ' ORDER BY n))
+  FROM unnest(_names) WITH ORDINALITY c(name, n)
+$switchback$;
+
+-- A table whose key has been renamed is left out, since that change waits to be undone.
+CREATE FUNCTION ${code}.added_rows(_keys ${code}.key[]) RETURNS SETOF ${code}.addition LANGUAGE plpgsql STABLE
+AS $switchback$
+DECLARE
+  _table record;
+BEGIN
+  FOR _table IN
+    SELECT relation, key, identity, array_agg(name) AS names FROM ${code}.added_columns
+    WHERE key || identity <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation))
+    GROUP BY 1, 2, 3
+  LOOP
+    RETURN QUERY EXECUTE format(
+      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s)
+       FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t',
+      ${code}.as_texts(_table.identity), ${code}.as_texts(_table.names), _table.relation,
+      (SELECT string_agg(format('t.%I = k.k%s', name, n), ' AND ') FROM unnest(_table.key) WITH ORDINALITY c(name, n)))
+    USING _keys, _table.relation;
+  END LOOP;
+END $switchback$;
+
+-- A parcel has a fixed number of parts, which agents pass on unread. So these go in that of its unfit keys,
+-- after a sign that begins no array.
+--
+-- What is kept for an earlier version goes back only to a store that has restarted, and only if no amendment has come
+-- since: it belongs to a column that this store lacks, so no write here has changed it.
+CREATE FUNCTION ${code}.with_added(_link integer, _keys ${code}.key[], _unfit text) RETURNS text LANGUAGE plpgsql STABLE
+AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _added ${code}.addition[];
+BEGIN
+  IF EXISTS (SELECT FROM ${move}.added) OR EXISTS (SELECT FROM ${code}.added_columns) THEN
+    _added := ARRAY(
+      SELECT ROW(key, jsonb_agg(rows))::${code}.addition FROM (
+        SELECT * FROM ${code}.added_rows(_keys)
+        UNION ALL
+        SELECT ROW(${keyOfK})::${code}.key, jsonb_array_elements(a.rows) || '{"returned": true}'
+        FROM unnest(_keys) k, LATERAL (SELECT * FROM ${move}.added t WHERE ${versionMatches} OFFSET 0) a
+        WHERE a.counter = (SELECT counter FROM ${state}.versions t WHERE ${versionMatches})
+           OR a.amendment = ${code}.amendment() AND (SELECT reconciling FROM ${move}.links WHERE link = _link)) found
+      GROUP BY key);
+  END IF;
+  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+END $switchback$;
+
+CREATE FUNCTION ${code}.unfit_keys(_parcel ${code}.parcel) RETURNS ${code}.key[] LANGUAGE sql STABLE AS $switchback$
+  SELECT CASE WHEN starts_with(_parcel.unfit, '+') THEN (substr(_parcel.unfit, 2)::text[])[1]
+              ELSE _parcel.unfit END::${code}.key[]
+$switchback$;
+
+-- Gives one row its values, if its table has all of those columns, and says whether it has. It is part of a landing, so
+-- neither our triggers nor those that both stores have fire. Unless _overwrites, a column gets a value only if it has
+-- none of its own.
+CREATE FUNCTION ${code}.put_added(_row jsonb, _overwrites boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _table regclass := (SELECT to_regclass(relation) FROM ${code}.record_keys WHERE relation = _row ->> 'relation');
+  _known boolean;
+  _assignments text;
+  _same_row text;
+  _differs text;
+  _outer text;
+  _ignored text;
+BEGIN
+  SELECT bool_and(attname IS NOT NULL),
+         string_agg(format('%I = %s', key, wanted), ', ') FILTER (WHERE part = 'values'),
+         string_agg(format('t.%I = %s', key, given), ' AND ') FILTER (WHERE part = 'identity'),
+         string_agg(format('t.%I::text IS DISTINCT FROM (%s)::text', key, wanted), ' OR ') FILTER (WHERE part = 'values')
+  INTO _known, _assignments, _same_row, _differs
+  FROM unnest('{identity, values}'::text[]) part CROSS JOIN jsonb_each_text(_row -> part)
+  LEFT JOIN pg_attribute ON attrelid = _table AND attname = key
+  LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+  format('%L::%s', value, format_type(atttypid, atttypmod)) given,
+  -- A default that calls a function may give another value each time.
+  coalesce(substring(pg_get_expr(adbin, adrelid) FROM '^[^(]*$'), 'NULL') unset,
+  LATERAL (SELECT CASE WHEN _overwrites THEN given ELSE format(
+    'CASE WHEN coalesce(t.%I::text = (%s)::%s::text, t.%1$I::text IS NULL) THEN %4$s ELSE t.%1$I END',
+    key, unset, format_type(atttypid, atttypmod), given) END) w(wanted);
+  IF _known THEN
+${beginStoring}
+    EXECUTE format('UPDATE %s t SET %s WHERE %s AND (%s)', _table, _assignments, _same_row, _differs);
+${endStoring}
+  END IF;
+  RETURN _known;
+EXCEPTION WHEN ${dataErrors} THEN
+  RETURN false;
+END $switchback$;
+
+-- Follows the storing of these items of the parcel. Values that have come back to a disk without their column wait for
+-- it, and are saved as well, since it may never be added again.
+CREATE FUNCTION ${code}.keep_added(_parcel ${code}.parcel, _items ${code}.item[]) RETURNS void LANGUAGE plpgsql
+AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _sent record;
+  _row jsonb;
+  _kept jsonb;
+BEGIN
+  IF EXISTS (SELECT FROM ${move}.added) THEN
+    DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(
+      SELECT (SELECT t.ctid FROM ${move}.added t WHERE ${versionMatches}) FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k));
+  END IF;
+  IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
+    RETURN;
+  END IF;
+  FOR _sent IN SELECT key, counter, rows
+               FROM unnest((substr(_parcel.unfit, 2)::text[])[2]::${code}.addition[]) a JOIN unnest(_items) i USING (key) LOOP
+    _kept := '[]';
+    FOR _row IN SELECT jsonb_array_elements(_sent.rows) LOOP
+      IF _row -> 'returned' IS NULL THEN
+        _kept := _kept || _row;
+      ELSIF NOT ${code}.put_added(_row, true) THEN
+        _kept := _kept || (_row - 'returned');
+        INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
+      END IF;
+    END LOOP;
+    INSERT INTO ${move}.added SELECT (_sent.key).*, _sent.counter, ${code}.amendment(), _kept WHERE _kept <> '[]';
+  END LOOP;
+END $switchback$;
+
+-- Once amend has given the authority the columns, it takes up the values that it has kept, for that amendment to carry.
+-- It goes through some of the records after that key, and returns the last, or null at the end.
+CREATE FUNCTION ${code}.take_up_added(_from text[], _size integer) RETURNS text[] LANGUAGE plpgsql ${pinned}
+SET lock_timeout = '100ms' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key;
+  _kept record;
+  _unwritten boolean;
+  k ${code}.key;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}),
+          pg_advisory_xact_lock_shared(${fenceLock}), set_config(${landing}, 'on', true);
+  FOR _kept IN SELECT * FROM (${addedBetween}) t LOOP
+    k := ROW(${keyOfKept});
+    CONTINUE WHEN _kept.amendment <> ${code}.amendment() OR NOT ${code}.is_served(k);
+    SELECT counter = _kept.counter INTO _unwritten FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE;
+    IF (SELECT bool_and(${code}.put_added(r, _unwritten IS TRUE)) FROM jsonb_array_elements(_kept.rows) r) THEN
+      DELETE FROM ${move}.added t WHERE ${versionMatches};
+    END IF;
+  END LOOP;
+  RETURN CASE WHEN k IS NOT NULL THEN ${code}.parts_of(k) END;
+END $switchback$;
+
+-- name: take_up
+SELECT ${code}.take_up_added(?::text[], ?)

@@ -1,0 +1,72 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is acknowledged in a column that was added during a move outlasts that store's disk, with no amend in between. */
+class AddedValuesTest {
+    private static final String SCHEMA = """
+            CREATE TABLE boxes (id integer PRIMARY KEY, weight integer);
+            CREATE TABLE parts (box integer REFERENCES boxes, n integer, PRIMARY KEY (box, n));
+            INSERT INTO boxes VALUES (1, 0), (2, 0); INSERT INTO parts VALUES (1, 1), (1, 2)""";
+    private static final String ADD =
+            "ALTER TABLE boxes ADD \"Colour's\" text DEFAULT 'grey'; ALTER TABLE parts ADD ratio float8[]";
+    private static final String WRITE = """
+            UPDATE boxes SET weight = 9, "Colour's" = CASE id WHEN 1 THEN 'red "é"' END;
+            UPDATE parts SET ratio = '{0.1234567890123456,NaN}' WHERE n = 2; INSERT INTO parts VALUES (2, 1, '{}')""";
+    private static final String ROWS = "SELECT b::text FROM boxes b UNION ALL SELECT p::text FROM parts p ORDER BY 1";
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void theOtherStoreGivesThemBack(boolean inOld, boolean backupHasColumns) throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database store = inOld ? rig.old : rig.cutOver().next.getFirst();
+            store.alter(backupHasColumns ? ADD : "");
+            Database.Backup backup = rig.backUp(store);
+            store.alter(backupHasColumns ? "" : ADD);
+            Rig.served(rig.wrapped(WRITE));
+            Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"weight\": 10}"));
+            var written = store.texts(ROWS);
+
+            rig.restore(backup);
+            store.alter(backupHasColumns ? "" : ADD);
+
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.old.texts(ROWS)).isEqualTo(written);
+            assertThat(rig.next.getFirst().texts(ROWS)).isEqualTo(written);
+        }
+    }
+
+    @Test
+    void thoseWhoseColumnIsGoneAreSavedAndReplaceNoLaterValue() throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter(ADD);
+            Rig.served(rig.wrapped(WRITE));
+            rig.restore(backup);
+            assertThat(rig.old.texts(
+                            "SELECT rows FROM " + Names.of(Fixtures.DATASET).state() + ".repairs"))
+                    .anyMatch(saved -> saved.contains("red"));
+
+            rig.old.alter(ADD);
+            Rig.served(rig.wrapped("UPDATE boxes SET \"Colour's\" = 'blue' WHERE id = 1"));
+
+            assertThat(rig.amend().records().toString())
+                    .contains("blue", "0.1234567890123456")
+                    .doesNotContain("red");
+        }
+    }
+
+    private static MoveRig moving() throws SQLException {
+        return new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}"))
+                .start()
+                .fill();
+    }
+}
