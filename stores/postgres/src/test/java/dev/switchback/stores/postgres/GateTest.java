@@ -15,6 +15,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -183,6 +186,53 @@ class GateTest {
             move.rollBack();
 
             move.old.write("UPDATE people SET n = 1");
+        }
+    }
+
+    @Test
+    void releaseGetsThroughTransactionsThatAreAlwaysWaitingForTheTable() throws Exception {
+        Database patient = new Database(SCHEMA);
+        patient.alterAsSuperuser("ALTER DATABASE "
+                + patient.texts("SELECT current_database()").getFirst() + " SET deadlock_timeout = '30s'");
+        try (Rig rig = new Rig(patient, Fixtures.DATASET, PEOPLE).adopt();
+                PortSession first = new PortSession(rig.database, "main");
+                PortSession second = new PortSession(rig.database, "main");
+                ExecutorService threads = Executors.newFixedThreadPool(2)) {
+            second.enter();
+            first.begin().run("TABLE people");
+            Future<?> release = threads.submit(rig::release);
+            awaitWaiters(rig.database, 1, release);
+            Future<?> late =
+                    threads.submit(() -> assertFails(() -> second.begin().run("TABLE people"), "3F000"));
+            awaitWaiters(rig.database, 2, release);
+
+            first.run("COMMIT");
+
+            release.get();
+            late.get();
+        }
+    }
+
+    @Test
+    void aSweepLeavesTheGateAlone() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                PortSession port = new PortSession(move.old, "main")) {
+            port.begin().run("DELETE FROM people WHERE id = 1; COMMIT");
+
+            move.sweep();
+
+            port.begin();
+        }
+    }
+
+    private static void awaitWaiters(Database database, int count, Future<?> unlessDone)
+            throws SQLException, InterruptedException {
+        while (!unlessDone.isDone()
+                && database.texts(
+                                        "SELECT pid FROM pg_locks WHERE NOT granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())")
+                                .size()
+                        < count) {
+            Thread.sleep(5);
         }
     }
 

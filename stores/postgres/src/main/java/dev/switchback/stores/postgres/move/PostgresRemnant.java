@@ -74,9 +74,8 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
                 String clearing = moving.isOld()
                         ? clearOld(session, installed, moving, salvage)
                         : clearNew(session, installed, moving, salvage);
-                session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
-                        + salvage.ofRepairs()
-                        + clearing);
+                session.commit(
+                        site.lockForRemoval(session, installed.tables(), attempt) + salvage.ofRepairs() + clearing);
             }
         });
     }

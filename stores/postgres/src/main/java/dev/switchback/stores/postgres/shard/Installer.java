@@ -201,7 +201,7 @@ public final class Installer {
 
     private void release(Installed installed) {
         site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
-            session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+            session.commit(site.lockForRemoval(session, installed.tables(), attempt)
                     + new Skips(site.names()).atRelease()
                     + new Salvage(site.names(), installed).ofRepairs()
                     + Shelf.dropSchemasOf(site.names()));

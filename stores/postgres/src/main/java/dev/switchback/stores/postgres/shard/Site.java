@@ -108,9 +108,20 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
 
     /** A way out must work even after someone has dropped one of the tables. */
     public String lockExisting(Session session, List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lockExisting(session, "", tables, mode, attempt);
+    }
+
+    /** For a step that drops all that the dataset has here. The port's transactions take the gate before any table, and so must it. */
+    public String lockForRemoval(Session session, List<String> tables, LockAttempt attempt) {
+        String gate = "DO " + Sql.literal(names.scope().render("codegen/gate#lock_for_drop"));
+        return lockExisting(session, gate, tables, LockMode.EVERYONE, attempt);
+    }
+
+    private String lockExisting(
+            Session session, String first, List<String> tables, LockMode mode, LockAttempt attempt) {
         List<String> existing =
                 tables.stream().filter(table -> session.hasRelation(table)).toList();
-        return existing.isEmpty() ? "" : lock(existing, mode, attempt);
+        return existing.isEmpty() ? "" : lock(first, existing, mode, attempt);
     }
 
     /** Runs a step, and names the transactions in its way if it gives up on a lock. */
@@ -137,6 +148,7 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
                     names.scope().render("catalog/catalog#holders"),
                     Holder.class,
                     tables.toArray(String[]::new),
+                    mode == LockMode.EVERYONE,
                     mode == LockMode.EVERYONE);
         }
     }

@@ -193,5 +193,6 @@ SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
 FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
 WHERE l.granted AND l.pid IS DISTINCT FROM pg_backend_pid() AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
   AND (l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) IN ((${fenceLock}), (${carrierLock}), (${structureLock}))
-       OR l.mode = 'RowExclusiveLock' AND l.relation IN (SELECT to_regclass(gate || '.gate') FROM (${gates}) g)
-       OR coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')))
+       OR coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock'))
+       OR l.relation IN (SELECT to_regclass(gate || '.gate') FROM (${gates}) g)
+          AND (? OR l.mode = 'RowExclusiveLock' AND to_regnamespace(${moveName}) IS NOT NULL))

@@ -136,6 +136,15 @@ BEGIN
   RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own) OR NOT EXISTS (SELECT FROM ${code}.running);
 END $switchback$;
 
+-- name: lock_for_drop
+DECLARE
+  _gate text;
+BEGIN
+  FOR _gate IN ${gates} LOOP
+    EXECUTE format('LOCK %s.gate', _gate);
+  END LOOP;
+END
+
 -- name: gather
 -- For the step that drops it, which needs a name that it knows.
 DO $switchback$

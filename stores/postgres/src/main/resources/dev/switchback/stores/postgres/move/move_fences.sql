@@ -24,11 +24,17 @@ END $switchback$;
 
 -- The application's transactions hold the fence lock shared. Our calls that carry records between the stores hold the carriers' lock
 -- shared instead. That one comes first, because a landing may fire a trigger that writes as the application does.
--- The port's transactions hold the gate from their beginning, so it comes before both.
+CREATE FUNCTION ${code}.lock_writers(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
+END $switchback$;
+
+-- For a step that changes a fence. The port's transactions hold the gate from their beginning, so it comes first.
 CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM ${code}.lock_gate(), pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock}), ${code}.turn_gate();
+  PERFORM ${code}.lock_gate(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
 END $switchback$;
 
 -- A restart ends every transaction but a prepared one, which may have passed a fence that is no longer valid.

@@ -3,7 +3,7 @@
 -- name: functions
 CREATE FUNCTION ${code}.raise_floor(_floor bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.lock_fences(20);
+  PERFORM ${code}.lock_writers(20);
   PERFORM setval(${floorName}, greatest(_floor, ${floor}));
   RETURN true;
 EXCEPTION WHEN lock_not_available THEN
