@@ -3,7 +3,6 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.data.Stores;
-import dev.switchback.protocol.data.SqlTicket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ abstract class MoveScenario extends QuillmarkScenario {
 
     @Override
     SqlSession openTransactionThatCutoverAllows(String write) {
-        return openTransaction(SqlTicket.beginStatement(DATASET).replace("?", "NULL") + "; " + write);
+        return openTransaction("SET LOCAL switchback.port = on; " + write);
     }
 
     @Override

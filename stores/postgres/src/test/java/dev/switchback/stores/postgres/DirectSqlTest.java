@@ -50,6 +50,19 @@ class DirectSqlTest {
     }
 
     @Test
+    void theWrapperOfAnEarlierReleaseGoesOnWritingAndIsNamedAgainstCutover() throws SQLException {
+        try (MoveRig move =
+                new MoveRig(SCHEMA, PEOPLE).refusingDirectSql().start().fill()) {
+            move.old.write("SET application_name = leave; BEGIN; SELECT switchbacksql_" + Fixtures.DATASET
+                    + ".begin(NULL); UPDATE people SET n = 1");
+            move.old.write("COMMIT");
+
+            move.awaitFacts(facts ->
+                    facts.move().writers().contains("application (leave) through the wrapper of an earlier release"));
+        }
+    }
+
+    @Test
     void whereItIsAllowedItWaitsOutTheReadmitOfTheNewStore() throws Exception {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 Connection repeatable = move.old.connectApplication();

@@ -97,6 +97,10 @@ BEGIN
         PERFORM set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
         PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id()) WHERE ${code}.is_agent();
       END IF;
+      -- It could not commit after cutover.
+      IF NOT ${code}.is_agent() THEN
+        PERFORM ${code}.list_writer(${code}.writer_name() || ' through the wrapper of an earlier release');
+      END IF;
     ELSIF ${portOnly} THEN
       RAISE SQLSTATE 'SB421' USING
         MESSAGE = format('switchback: %s is moving, and this write would be acknowledged with one copy', ${dataset}),
