@@ -192,6 +192,19 @@ paths:
         "200": {description: The named tokens., content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/tokens/unconfirmed:
+    servers: *controller
+    get:
+      operationId: listUnconfirmedRouters
+      description: Ask after revoking a token. It waits a few seconds for every router on the roll to have the present tokens.
+      responses:
+        "200":
+          description: The routers that have not confirmed them.
+          content:
+            application/json:
+              schema: {type: object, required: [routers], properties: {routers: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/freezes:
     servers: *controller
     get:
@@ -381,7 +394,7 @@ components:
     SearchStore:
       type: object
       required: [name, urls]
-      properties: {name: {type: string}, urls: {$ref: "#/components/schemas/Texts"}}
+      properties: {name: {type: string}, urls: {$ref: "#/components/schemas/Texts"}, behind_balancer: {type: boolean}}
     Service:
       type: object
       required: [name, dataset, path, backends]

@@ -17,6 +17,7 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchDriver;
@@ -86,6 +87,7 @@ public final class AgentNode implements AutoCloseable {
         router.post(SearchRequest.PATH)
                 .handler(context -> payloads.replyToSearch(
                         context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
+        router.get(LiveSecrets.PATH).handler(server.blocking(_ -> link.liveSecrets()));
         answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
         answer(router, Checkup.OfStores.PATH, Checkup.OfStores.class, new StoreCheckup(driver, search)::run);
         answer(router, Inspection.OfDataset.PATH, Inspection.OfDataset.class, driver::inspect);

@@ -11,6 +11,7 @@ import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.routing.LiveSecrets;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,13 @@ final class ControllerLink implements AutoCloseable {
                 return false;
             }
         };
+    }
+
+    /** The leader first, since a controller that is cut off answers with what it had. */
+    LiveSecrets liveSecrets() {
+        List<URI> controllers = Stream.concat(Stream.ofNullable(leader), config.controllers().stream())
+                .toList();
+        return config.client(controllers).get(LiveSecrets.PATH, LiveSecrets.class, REPORT_TIMEOUT);
     }
 
     void start() {

@@ -1,8 +1,10 @@
 package dev.switchback.cli;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.access.TokenList;
+import dev.switchback.protocol.access.UnconfirmedRouters;
 import dev.switchback.protocol.operator.Command;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -39,6 +41,20 @@ final class TokenVerbs extends Verb {
                                     .toString());
         }
         return table.toString();
+    }
+
+    private static void requireEveryRouter(Verb verb, ChangingVerb.Receipt receipt) {
+        List<String> routers = verb.controllers()
+                .get(UnconfirmedRouters.PATH, UnconfirmedRouters.class)
+                .routers();
+        if (!routers.isEmpty()) {
+            throw new ProblemException(
+                    504,
+                    "router_unconfirmed",
+                    receipt.message() + ", but " + String.join(", ", routers)
+                            + " has not confirmed that, and may honour the old secret; reconnect it, or stop it and run: "
+                            + "switchback routers retire " + routers.getFirst());
+        }
     }
 
     /** Makes the secret here and sends only its hash, so stdout is the one place that ever has it. */
@@ -84,6 +100,19 @@ final class TokenVerbs extends Verb {
         Command command() {
             return new Command.RotateToken(name, Token.hashOf(secret), grace);
         }
+
+        /** The secret is printed first, since it works whatever the routers say. */
+        @Override
+        ExitCode follow(Receipt receipt) {
+            ExitCode printed = print(receipt);
+            requireEveryRouter(this, receipt);
+            return printed;
+        }
+
+        @Override
+        boolean waitsByDefault() {
+            return grace.isZero();
+        }
     }
 
     @CommandLine.Command(name = "revoke", description = "End a token, with all of its secrets.")
@@ -94,6 +123,17 @@ final class TokenVerbs extends Verb {
         @Override
         Command command() {
             return new Command.RevokeToken(name);
+        }
+
+        @Override
+        ExitCode follow(Receipt receipt) {
+            requireEveryRouter(this, receipt);
+            return print(receipt);
+        }
+
+        @Override
+        boolean waitsByDefault() {
+            return true;
         }
     }
 }

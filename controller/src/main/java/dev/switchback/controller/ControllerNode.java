@@ -96,7 +96,7 @@ public final class ControllerNode implements AutoCloseable {
             nodes.mount(router);
             new OverviewApi(server, replica, quorum, membership, inbox, observer, timelines).mount(router);
             new DoctorApi(server, config, dataDir, quorum).mount(router);
-            new PolicyApi(server, quorum).mount(router);
+            new PolicyApi(server, quorum, routerCalls, membership).mount(router);
             new MembersApi(server, seat, peers).mount(router);
             new MemberCommands(server, seat, peers, membership, quorum).mount(router);
         });

@@ -12,6 +12,7 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.node.Rendered;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
@@ -19,6 +20,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.ext.web.Router;
@@ -85,6 +87,7 @@ final class NodeApi {
         router.get(RouterCalls.PATH)
                 .handler(server.door()::nodesOnly)
                 .handler(server.blocking(_ -> routerCalls.recent()));
+        router.get(LiveSecrets.PATH).handler(server.door()::nodesOnly).handler(server.blocking(_ -> liveSecrets()));
         router.post(Proposal.PATH)
                 .handler(server.door()::nodesOnly)
                 .handler(server.blocking(context -> sequencer.decide(NodeServer.body(context, Proposal.class))));
@@ -98,7 +101,7 @@ final class NodeApi {
 
     private Object join(RouterCall call) {
         State state = quorum.after(new Proposal(new Input.Join(call.name(), call.url()), null));
-        Roll.placeOf(state, call.name(), call.url()).ifPresent(routerCalls::heard);
+        Roll.placeOf(state, call.name(), call.url()).ifPresent(place -> routerCalls.heard(place, call.revision()));
         return routing.of(state);
     }
 
@@ -117,7 +120,7 @@ final class NodeApi {
         if (place == null) {
             return offTheRoll(known, call);
         }
-        routerCalls.heard(place);
+        routerCalls.heard(place, call.revision());
         if (confirmsMore(call, Objects.requireNonNull(known.routers().get(place)))) {
             confirmations.add(place, call.confirmed());
         }
@@ -145,6 +148,12 @@ final class NodeApi {
                                 + ", so it keeps its routes; if they were started on empty folders, restore a backup");
             }
         };
+    }
+
+    private LiveSecrets liveSecrets() {
+        State state = replica.state();
+        return new LiveSecrets(
+                state.revisions().routing(), new Keyring(state.policy().tokens().values()).live());
     }
 
     private Object endRevivedTokens(HeldTokens held) {

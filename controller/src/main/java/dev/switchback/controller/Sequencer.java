@@ -16,6 +16,7 @@ import dev.switchback.protocol.operator.Command;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ final class Sequencer {
     private final InstantSource clock;
     private final Liveness liveness;
     private final Timer commits;
+    private final WindowClock windowClock = new WindowClock();
     private final BlockingQueue<Pending> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
     private final Semaphore work = new Semaphore(0);
 
@@ -121,6 +123,7 @@ final class Sequencer {
                 try {
                     commit(batch);
                 } catch (RuntimeException failure) {
+                    windowClock.forget();
                     if (!(failure instanceof ProblemException)) {
                         LOG.error("could not commit", failure);
                     }
@@ -138,6 +141,7 @@ final class Sequencer {
         State base = replica.state();
         if (!raft.leads()) {
             forgetOthers(base);
+            windowClock.forget();
             batch.forEach(pending -> pending.result().completeExceptionally(noLeader()));
             return;
         }
@@ -153,12 +157,16 @@ final class Sequencer {
                 .ifPresent(cutOff -> all.add(new Pending(cutOff, new CompletableFuture<>())));
         all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));
         all.addFirst(new Pending(new Input.Observe(inbox.looks(base.recovering()), live), new CompletableFuture<>()));
+        Instant now = clock.instant();
+        windowClock
+                .due(base, now, inbox.nanos())
+                .ifPresent(count -> all.addFirst(new Pending(count, new CompletableFuture<>())));
         State state = base;
         List<Event> events = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
         for (Pending pending : all) {
             try {
-                Decision decision = Rules.decide(state, pending.input(), clock.instant());
+                Decision decision = Rules.decide(state, pending.input(), now);
                 state = state.apply(decision.events());
                 events.addAll(decision.events());
                 Proposal.Result result = new Proposal.Result(decision.outcome(), state.revision());

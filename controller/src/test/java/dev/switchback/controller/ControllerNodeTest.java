@@ -11,6 +11,9 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.access.UnconfirmedRouters;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
@@ -21,6 +24,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.spec.DatasetSpec;
@@ -81,6 +85,27 @@ class ControllerNodeTest {
     @AfterEach
     void stopControllers() {
         trio.close();
+    }
+
+    @Test
+    void aRevocationIsUnconfirmedUntilEachRouterHasCalledSomeControllerWithIt() {
+        client = trio.only(0);
+        run(new Command.AddToken("payroll", List.of(Role.APPLICATION), Token.hashOf("sbt_payroll")));
+        long before = router(RouterCall.JOIN, Map.of(), 0).revision();
+        run(new Command.RevokeToken("payroll"));
+        long after = router(RouterCall.WATCH, Map.of(), before).revision();
+        assertThat(unconfirmed()).containsExactly("router-0");
+        assertThat(client.get(LiveSecrets.PATH, LiveSecrets.class, PATIENCE))
+                .isEqualTo(new LiveSecrets(after, Set.of()));
+
+        router(RouterCall.WATCH, Map.of(), after);
+        client = trio.only(1);
+        assertThat(unconfirmed()).isEmpty();
+    }
+
+    private List<String> unconfirmed() {
+        return answered(() -> client.get(UnconfirmedRouters.PATH, UnconfirmedRouters.class, PATIENCE))
+                .routers();
     }
 
     @Test

@@ -64,7 +64,7 @@ final class Amendments {
     }
 
     private static Outcome commit(Draft draft, Dataset dataset, Plan plan, Inspection.Amended found) {
-        Migration migration = dataset.running();
+        Migration migration = underItsTriggers(dataset, found.noCanary());
         Amendment earlier = migration.orders().amendment();
         boolean known = earlier == null
                 ? found.changes().isEmpty()
@@ -85,6 +85,19 @@ final class Amendments {
                 "amending " + migration.name()
                         + (found.changes().isEmpty() ? "" : ": " + String.join("; ", found.changes())),
                 epoch);
+    }
+
+    private static Migration underItsTriggers(Dataset dataset, @Nullable Blocker noCanary) {
+        Migration migration = dataset.running();
+        if (noCanary == null) {
+            return migration;
+        }
+        int cutOver = dataset.slicesIntendedFor(migration.layoutId());
+        if (cutOver > 0 && cutOver < dataset.slices()) {
+            throw ProblemException.refused(
+                    noCanary.code(), noCanary.message(), "roll the canary back first; then " + noCanary.next());
+        }
+        return migration.withoutCanary(noCanary);
     }
 
     /** Only the queries may change. {@code create} may be brought up to date for its readers, but is not run again. */

@@ -72,6 +72,8 @@ final class Gates {
                         "cutover would fence out SQL that bypasses the port, from "
                                 + String.join(", ", shard.unwrappedWriters()),
                         "stop them, or point them at a router's SQL port"))));
+        blockers.addAll(ShardBlockers.of(
+                dataset, concerned, shard -> Subject.of(dataset).mirror(shard).cutoverBlockers()));
         blockers.addAll(Services.againstCutover(state, dataset));
         return blockers;
     }

@@ -15,6 +15,7 @@ import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +81,9 @@ public sealed interface Input {
 
     /** The epochs that the router in each place on the roll has confirmed, by dataset. */
     record Confirm(Map<String, Map<String, Epoch>> routers) implements Input {}
+
+    /** By the leader's monotonic clock, the logged time should now be this. Only the leader makes one, and decides it once. */
+    record CountTime(Instant counted) implements Input {}
 
     record EndRevivedTokens(HeldTokens held) implements Input {}
 

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A migration's commands, apart from the handoffs. */
@@ -145,6 +146,17 @@ final class Migrations {
                 + ", the cutover of epoch " + approval.cutover() + ", verify round " + approval.verifyRound();
     }
 
+    /** A key that is added later takes an amendment, and that voids the approval. */
+    private static String endingKeys(Dataset dataset) {
+        String keys = Subject.of(dataset)
+                .mirrors()
+                .flatMap(mirror -> mirror.endingKeys().stream())
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining(", "));
+        return keys.isEmpty() ? "" : ". Contract will end these foreign keys: " + keys;
+    }
+
     /** Allowed while contracting too, because a store drops nothing if its verdict has just gone void. */
     static Outcome verify(Draft draft, String name, MigrationOrders.@Nullable RepairSource repair) {
         Dataset dataset = attached(running(draft.state(), name));
@@ -161,7 +173,11 @@ final class Migrations {
     static Outcome approve(Draft draft, String name) {
         return beforeContract(draft.state(), name, dataset -> {
             Gates.require(Gates.approve(Subject.of(dataset)));
-            return set(draft, dataset, dataset.running().withApproval(), approvalInWords(dataset.running()));
+            return set(
+                    draft,
+                    dataset,
+                    dataset.running().withApproval(),
+                    approvalInWords(dataset.running()) + endingKeys(dataset));
         });
     }
 

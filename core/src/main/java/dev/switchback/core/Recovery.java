@@ -69,6 +69,7 @@ public final class Recovery {
     public static State begin(State saved, String actor, String action, String detail, Instant now) {
         Checks.text("the actor", actor);
         Draft draft = new Draft(saved, now);
+        Windows.count(draft, saved.at());
         Map<String, Epoch> released = new TreeMap<>(saved.releasedEpochs());
         released.replaceAll((_, epoch) -> new Epoch(epoch.value() + STRIDE));
         // Agents and routers listen only to higher revisions, and the leader commits under a million a second.

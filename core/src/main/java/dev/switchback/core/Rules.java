@@ -50,6 +50,7 @@ public final class Rules {
                 case Input.Confirm confirm -> Roll.confirm(draft, confirm.routers());
                 case Input.EndRevivedTokens told -> RevivedTokens.end(draft, told.held());
                 case Input.RecallAddresses told -> Addresses.recall(draft, told.held());
+                case Input.CountTime count -> Windows.count(draft, count.counted());
                 case Input.Read _ -> {}
             }
         } catch (ProblemException refusal) {

@@ -4,6 +4,7 @@ import static dev.switchback.core.Scenario.CONTRACT;
 import static dev.switchback.core.Scenario.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -53,6 +54,27 @@ class AmendmentsTest {
         Scenario scenario = Scenario.approved();
         amend(scenario, List.of("the stores had an amendment"), 3);
         assertThat(scenario.orders().migration().amendment()).isEqualTo(new Amendment(4, "{}"));
+    }
+
+    @Test
+    void oneThatBringsATriggerWhichUsesOtherRecordsRulesOutACanary() {
+        MoveScenario move = MoveScenario.verified();
+        CommandRequest request = move.rules.request(new Command.Amend(MoveScenario.MOVE, null));
+        Outcome.InspectAmendment question =
+                (Outcome.InspectAmendment) move.rules.input(new Input.Operate(request, null));
+        move.rules.input(new Input.Operate(
+                request,
+                Findings.ofAmendment(
+                        question,
+                        new Inspection.Amended(
+                                question.inspection().next(),
+                                "{}",
+                                List.of("a trigger"),
+                                0,
+                                Blocker.of("no_canary", "", "")))));
+
+        assertThat(move.settle().rules.refusal(new Command.Cutover(MoveScenario.MOVE, 10)))
+                .containsExactly("no_canary");
     }
 
     private static void amend(Scenario scenario, List<String> changes) {

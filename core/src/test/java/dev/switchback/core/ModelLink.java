@@ -22,6 +22,8 @@ final class ModelLink {
     final ModelServer target;
     Epoch epoch = Epoch.NONE;
     List<Route> routes;
+    List<Blocker> cutoverBlockers = List.of();
+    List<String> endingKeys = List.of();
 
     /** The slices of the latest intent are open. */
     boolean open = true;
@@ -114,7 +116,16 @@ final class ModelLink {
                     dataset.layout().id(),
                     mirror == null || migration.stage() == MigrationOrders.Stage.DETACHED
                             ? null
-                            : new MirrorFacts(mirror, verified, verified, false, verifiedRound, faults, List.of()),
+                            : new MirrorFacts(
+                                    mirror,
+                                    verified,
+                                    verified,
+                                    false,
+                                    verifiedRound,
+                                    faults,
+                                    List.of(),
+                                    cutoverBlockers,
+                                    endingKeys),
                     new MoveFacts(alone, false, writers, suspended, blank, oldRestarted ? epoch : null));
         }
         Blocker waiting = reaches(migration)

@@ -80,6 +80,20 @@ class MovesTest {
     }
 
     @Test
+    void cutoverHeedsWhatStandsAgainstItAloneAndApproveNamesTheKeysThatEnd() {
+        MoveScenario move = MoveScenario.verified();
+        ModelLink link = move.links().getFirst();
+        link.endingKeys = List.of("housed on public.staff");
+        link.cutoverBlockers = List.of(Blocker.of("history_behind", "a script is missing", ""));
+        assertThat(move.settle().rules.refusal(CUTOVER)).containsExactly("history_behind");
+
+        link.cutoverBlockers = List.of();
+        move.settle().run(CUTOVER).settle().run(new Command.Verify(MOVE)).settle();
+        assertThat(move.rules.reply(new Command.Approve(MOVE)).message())
+                .endsWith("foreign keys: housed on public.staff");
+    }
+
+    @Test
     void aStartIsRefusedForAStoreOrAPlanThatWillNotDo() {
         MoveScenario move = MoveScenario.adopted();
         Scenario rules = move.rules;

@@ -35,6 +35,7 @@ final class Roll {
 
     private final NodeConfig config;
     private final Routes routes;
+    private final Revocations revocations;
     private final AtomicReference<Standing> standing = new AtomicReference<>(Standing.JOINING);
     private final Thread watcher = Thread.ofPlatform().name("roll").daemon().unstarted(this::follow);
     private final List<URI> controllerOrder;
@@ -43,6 +44,7 @@ final class Roll {
     Roll(NodeConfig config, Routes routes) {
         this.config = config;
         this.routes = routes;
+        this.revocations = new Revocations(config, routes);
         this.controllerOrder = new ArrayList<>(config.controllers());
         // Any controller serves watches, so the routers spread over them.
         Collections.rotate(controllerOrder, config.name().hashCode());
@@ -116,6 +118,7 @@ final class Roll {
                     LOG.warn("out of touch with the controllers: {}", failed.getMessage());
                 }
                 lastFailure = failure;
+                revocations.askAnAgent();
                 turnToNextController();
             }
         }

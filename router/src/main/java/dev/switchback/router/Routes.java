@@ -9,6 +9,7 @@ import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
@@ -104,6 +105,21 @@ final class Routes {
             aheadOfControllers = false;
             watchers.forEach(Runnable::run);
         }
+    }
+
+    /** It only takes away: what a restore of the controllers has revived, they must hear of from this router first. */
+    synchronized void keepOnly(LiveSecrets live) {
+        if (live.revision() >= table.revision()) {
+            keyring = keyring.keepingOnly(live.hashes());
+        }
+    }
+
+    List<String> agents() {
+        return table.datasets().values().stream()
+                .flatMap(routes -> routes.shards().stream())
+                .flatMap(shard -> shard.agents().stream())
+                .distinct()
+                .toList();
     }
 
     /** Takes those of a shard's routes that are newer in the store than here, unless the shards have been numbered anew. */

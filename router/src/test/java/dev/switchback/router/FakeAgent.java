@@ -9,11 +9,13 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.search.SearchRequest;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,6 +31,7 @@ final class FakeAgent extends FakeServer {
     final Queue<Consumer<HttpServerRequest>> script = new ConcurrentLinkedQueue<>();
     volatile Function<DataRequest, DataReply> usual = FakeAgent::echo;
     volatile Function<ListRequest, DataReply> lists = _ -> new DataReply.Served(List.of());
+    volatile LiveSecrets secrets = new LiveSecrets(0, Set.of());
     volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
 
     void willAnswer(Object... replies) {
@@ -56,6 +59,10 @@ final class FakeAgent extends FakeServer {
 
     @Override
     void handle(HttpServerRequest request, byte[] body) {
+        if (request.path().equals(LiveSecrets.PATH)) {
+            reply(request, secrets);
+            return;
+        }
         if (request.version() != HttpVersion.HTTP_2) {
             reply(request, Problem.of(400, "bad_request", "routers speak HTTP/2"));
             return;

@@ -4,13 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RouterCall;
+import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RollTest extends RouterFixture {
@@ -78,6 +87,34 @@ class RollTest extends RouterFixture {
 
         await(() -> hasConfirmed(current, 4));
         assertThat(header(get(PEOPLE + "/2"), "Switchback-Epoch")).isEqualTo("4");
+    }
+
+    @Test
+    void aRouterThatIsCutOffLearnsOfARevocationFromAnAgent() throws IOException {
+        List<Token> tokens = Stream.of("sbt_ann", "sbt_bob")
+                .map(secret -> new Token(
+                        secret, List.of(Role.APPLICATION), List.of(new Token.Secret(Token.hashOf(secret), null))))
+                .toList();
+        controller.table = new RoutingTable(2, controller.table.datasets(), Map.of(), Map.of(), tokens, Map.of(), null);
+        otherController.table = controller.table;
+        start(patient());
+        assertThat(statusWith("sbt_ann")).isEqualTo(200);
+
+        refuse(Problem.of(503, "no_leader", "it is cut off"));
+        spareAgent.secrets = new LiveSecrets(3, Set.of(Token.hashOf("sbt_bob")));
+
+        await(() -> statusWith("sbt_ann") == 401);
+        assertThat(statusWith("sbt_bob")).isEqualTo(200);
+        refuse(null);
+    }
+
+    private int statusWith(String secret) {
+        HttpRequest request = HttpRequest.newBuilder(url.resolve(KEY))
+                .header("Authorization", "Bearer " + secret)
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
     }
 
     @Test

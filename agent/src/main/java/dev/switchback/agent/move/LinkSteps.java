@@ -81,6 +81,10 @@ final class LinkSteps {
                 // The writes in flight get the old store's word, and every later one meets its rules in the new store.
                 next.courier().drain();
             }
+            if (served) {
+                // While both stores are still written. A link that is not served must not stay so for a reader.
+                old.side().outlastReaders(attempt);
+            }
             held.fences().takeOverRules(locks);
             // Once the old store has passed the epoch, it vouches for no read and serves no list.
             requireAt(old.fences().close(everySlice(), attempt), everySlice());

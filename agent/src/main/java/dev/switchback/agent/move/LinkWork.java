@@ -187,7 +187,9 @@ public final class LinkWork implements Workplace {
                         false,
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
-                        old.facts().contractBlockers()),
+                        old.facts().contractBlockers(),
+                        progress.verifiedRound() == 0 ? List.of() : old.scriptsUnknownTo(next),
+                        old.facts().endingKeys()),
                 new MoveFacts(
                         ofOld.alone() && !ofOld.suspended(),
                         false,

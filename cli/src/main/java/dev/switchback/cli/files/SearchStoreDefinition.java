@@ -39,7 +39,7 @@ public record SearchStoreDefinition(SearchStoreSpec spec, boolean hadPasswords) 
 
     /** Explains a refusal in an {@link IllegalArgumentException}. */
     public static SearchStoreDefinition of(String name, List<String> urls) {
-        return ofUrls(name, urls.stream().map(SearchStoreDefinition::url).toList());
+        return ofUrls(name, urls.stream().map(SearchStoreDefinition::url).toList(), false);
     }
 
     /** The definition in a {@code store} field, or null where that only names a store. */
@@ -64,7 +64,7 @@ public record SearchStoreDefinition(SearchStoreSpec spec, boolean hadPasswords) 
     }
 
     private static SearchStoreDefinition parse(YamlValue mapping) {
-        Fields definition = mapping.fields("name", "kind", "urls");
+        Fields definition = mapping.fields("name", "kind", "urls", "behind_balancer");
         definition.optional("kind").ifPresent(kind -> kind.oneOf(List.of(KIND)));
         YamlValue list = definition.required("urls");
         List<Url> urls = list.items().stream()
@@ -73,12 +73,18 @@ public record SearchStoreDefinition(SearchStoreSpec spec, boolean hadPasswords) 
         if (urls.isEmpty()) {
             throw list.error("needs at least one URL");
         }
-        return ofUrls(definition.required("name").text(), urls);
+        return ofUrls(
+                definition.required("name").text(),
+                urls,
+                definition
+                        .optional("behind_balancer")
+                        .map(value -> Boolean.valueOf(value.oneOf(List.of("true", "false"))))
+                        .orElse(false));
     }
 
-    private static SearchStoreDefinition ofUrls(String name, List<Url> urls) {
+    private static SearchStoreDefinition ofUrls(String name, List<Url> urls, boolean behindBalancer) {
         return new SearchStoreDefinition(
-                new SearchStoreSpec(name, urls.stream().map(Url::url).distinct().toList()),
+                new SearchStoreSpec(name, urls.stream().map(Url::url).distinct().toList(), behindBalancer),
                 urls.stream().anyMatch(Url::hadPassword));
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.core.state;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -217,6 +218,11 @@ public record Migration(
     public Migration withDrainFirst(boolean drainFirst) {
         return with(
                 next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst, move().detachedAt()));
+    }
+
+    public Migration withoutCanary(Blocker why) {
+        return with(next -> next.move = new MoveOrders(
+                move().store(), move().design().withoutCanary(why), move().drainFirst(), move().detachedAt()));
     }
 
     public Migration withStore(StoreSpec store) {

@@ -3,7 +3,10 @@ package dev.switchback.protocol.access;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a named token by its secret, with one hash and one look-up however many there are. */
@@ -18,8 +21,24 @@ public final class Keyring {
         }
     }
 
+    /** The hashes of the secrets that work now. */
+    public Set<String> live() {
+        return byHash.keySet().stream().filter(hash -> holding(hash) != null).collect(Collectors.toSet());
+    }
+
+    public Keyring keepingOnly(Set<String> hashes) {
+        Keyring kept = new Keyring(List.of());
+        kept.byHash.putAll(byHash);
+        kept.byHash.keySet().retainAll(hashes);
+        return kept;
+    }
+
     public @Nullable Token find(String secret) {
-        Holder holder = byHash.get(Token.hashOf(secret));
+        return holding(Token.hashOf(secret));
+    }
+
+    private @Nullable Token holding(String hash) {
+        Holder holder = byHash.get(hash);
         return holder == null || (holder.until() != null && !Instant.now().isBefore(holder.until()))
                 ? null
                 : holder.token();

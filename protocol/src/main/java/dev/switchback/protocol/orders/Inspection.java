@@ -80,6 +80,7 @@ public final class Inspection {
      * @param structures for the {@link Amendment}
      * @param changes what was found, in words
      * @param follows the number of the last amendment that it takes in, which restored controllers may lack; 0 from an earlier release
+     * @param noCanary why a move's two stores may no longer both serve
      */
     public record Amended(
             Layout layout,

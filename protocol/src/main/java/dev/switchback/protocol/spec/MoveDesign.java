@@ -18,6 +18,10 @@ public record MoveDesign(
         this(slicing, structures, noCanary, false);
     }
 
+    public MoveDesign withoutCanary(Blocker why) {
+        return new MoveDesign(slicing, structures, why, portOnly);
+    }
+
     public MoveDesign under(DirectSql terms) {
         return new MoveDesign(slicing, structures, noCanary, !terms.allow());
     }

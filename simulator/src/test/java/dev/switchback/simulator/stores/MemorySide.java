@@ -131,6 +131,9 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void shutOutReaders() {}
 
     @Override
+    public void outlastReaders(LockAttempt attempt) {}
+
+    @Override
     public Basis basis() {
         disk();
         return new Basis(fingerprint());

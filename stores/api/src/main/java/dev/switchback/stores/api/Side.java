@@ -47,8 +47,11 @@ public interface Side {
     /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
     void warmTraffic(int sessions);
 
-    /** In the old store: has plain SQL's reads of the tables fail from now on, as far as the store can. It waits for none. */
+    /** In the old store: has plain SQL's reads of the tables fail from now on. It waits for none. */
     void shutOutReaders();
+
+    /** The same, but only once no transaction is reading them. */
+    void outlastReaders(LockAttempt attempt);
 
     /** What a verdict rests on in one store. */
     record Basis(String fingerprint) {}

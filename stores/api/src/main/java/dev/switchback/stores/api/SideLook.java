@@ -1,8 +1,12 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint changes with the tables' columns, and when one of our triggers is disabled
  * @param writers who has just written by unwrapped SQL
  * @param outdated {@link Side#refit} or {@link Side#addRules} has work to do
+ * @param scripts until cutover, those that a schema tool's history lists as run, by the history's name
  */
 public record SideLook(
         long number,
@@ -25,4 +30,47 @@ public record SideLook(
         long copiedRecords,
         long verifiedRecords,
         Duration replicaLag,
-        boolean outdated) {}
+        boolean outdated,
+        Map<String, Set<String>> scripts) {
+    public SideLook(
+            long number,
+            String boot,
+            @Nullable Standing standing,
+            String fingerprint,
+            MirrorFacts facts,
+            List<String> writers,
+            long totalRecords,
+            long copiedRecords,
+            long verifiedRecords,
+            Duration replicaLag,
+            boolean outdated) {
+        this(
+                number,
+                boot,
+                standing,
+                fingerprint,
+                facts,
+                writers,
+                totalRecords,
+                copiedRecords,
+                verifiedRecords,
+                replicaLag,
+                outdated,
+                Map.of());
+    }
+
+    /** After cutover the tool would run such a script again. */
+    public List<Blocker> scriptsUnknownTo(SideLook next) {
+        return new TreeMap<>(scripts)
+                .entrySet().stream()
+                        .filter(history -> !next.scripts()
+                                .getOrDefault(history.getKey(), Set.of())
+                                .containsAll(history.getValue()))
+                        .map(history -> Blocker.of(
+                                "history_behind",
+                                "the new store's " + history.getKey()
+                                        + " lacks a script that has run, so after cutover Flyway or Liquibase would run it again",
+                                "copy that table to each new shard again, with pg_dump --clean -t " + history.getKey()))
+                        .toList();
+    }
+}

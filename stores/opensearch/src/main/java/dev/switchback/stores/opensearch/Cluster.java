@@ -19,6 +19,7 @@ final class Cluster {
             Stream.of(5, 20, 75, 200, 400).map(Duration::ofMillis).toList();
 
     private final List<Node> nodes;
+    private final boolean behindBalancer;
     private final Lookout lookout = new Lookout();
     private volatile Node preferred;
 
@@ -26,11 +27,16 @@ final class Cluster {
         this.nodes = store.urls().stream()
                 .map(url -> new Node(URI.create(withoutEndSlash(url)), http, credentials, this::givesUpOn))
                 .toList();
+        this.behindBalancer = store.behindBalancer();
         this.preferred = nodes.getFirst();
     }
 
     static String withoutEndSlash(String url) {
         return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+    }
+
+    boolean isBehindBalancer() {
+        return behindBalancer;
     }
 
     List<Node> nodes() {

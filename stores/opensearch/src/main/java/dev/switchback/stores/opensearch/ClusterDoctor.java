@@ -25,6 +25,10 @@ record ClusterDoctor(String store, Cluster cluster) {
             findings.add(Finding.ok(store, "reachable", "OpenSearch " + version));
             checkHealth(findings);
             checkDisks(findings);
+            new Balancers(cluster)
+                    .undeclared()
+                    .ifPresent(
+                            found -> findings.add(Finding.failure(store, found.code(), found.message(), found.next())));
         } catch (StoreException e) {
             findings.add(
                     Finding.failure(

@@ -41,6 +41,10 @@ final class Node {
         this.isGivenUp = isGivenUp;
     }
 
+    URI url() {
+        return url;
+    }
+
     /** The reply may be an error. A node that is too busy has been given a moment first. */
     Reply send(Call call) {
         for (int tried = 0; ; tried++) {

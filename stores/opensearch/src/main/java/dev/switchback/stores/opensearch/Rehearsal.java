@@ -44,6 +44,7 @@ final class Rehearsal {
     }
 
     Rehearsed run(boolean first, List<Document> sample, Planned planned) {
+        new Balancers(cluster).undeclared().ifPresent(blockers::add);
         IndexDesign design = new IndexDesign(null, 0);
         Set<String> unmatchedFields = Set.of();
         if (plan.existing() == null) {

@@ -6,10 +6,12 @@ import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.failure;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.SearchNodes;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
@@ -174,6 +176,28 @@ class ThreeNodesTest {
 
             failure(() -> store.search(layout, Map.of(), ""));
             failure(() -> store.versions(layout, List.of("later")));
+        }
+    }
+
+    @Test
+    void aUrlThatIsNoNodesOwnIsRefusedUntilItIsDeclared() throws Exception {
+        create("declared", 1);
+        IndexPlan plan = Fixtures.building("undeclared", "{}", "{}");
+        Cluster direct = at("search-0").direct;
+        try (Proxy balancer = Proxy.plain(
+                direct,
+                (request, body, _) -> direct.send(Call.of(
+                        request.getRequestMethod(), request.getRequestURI().toString(), body)))) {
+            assertThatThrownBy(() -> openAt(balancer.url()).rehearse(plan, true, List.of(), OnAServer.NO_RECORDS))
+                    .hasMessageContaining(balancer.url() + " is no node's own");
+
+            for (SearchStoreSpec fit :
+                    List.of(spec("search-0"), new SearchStoreSpec("search", List.of(balancer.url()), true))) {
+                assertThat(DRIVER.open(fit)
+                                .rehearse(plan, true, List.of(), OnAServer.NO_RECORDS)
+                                .rejected())
+                        .isEmpty();
+            }
         }
     }
 

@@ -237,6 +237,7 @@ class CasesTest {
                 case Migrating.AcrossStores move ->
                     move.rig().commitContract().awaitWaiting("constraint carts_item_fkey on table carts; view codes");
             }
+            run.old().alter("SET switchback.stale_reads = on");
             assertThat(run.old().texts("TABLE codes")).hasSize(6);
         }
     }

@@ -107,6 +107,7 @@ class LastingVerdictTest {
                 rig.old.alter("CREATE PUBLICATION reports FOR TABLE items");
 
                 rig.commitContract().awaitWaiting(SENDS);
+                rig.old.alter("SET switchback.stale_reads = on");
                 assertThat(rig.old.texts(OLD_ROWS)).hasSize(6);
 
                 rig.old.alter("ALTER PUBLICATION reports DROP TABLE items");

@@ -66,15 +66,16 @@ class LongTransactionTest {
     }
 
     @Test
-    void aReaderOfTheOldTablesHoldsUpOnlyTheirDropAndEvenTheirOwnerIsThenShutOut() throws SQLException {
+    void theOldTablesAreWrittenForAsLongAsATransactionReadsThem() throws SQLException {
         rig.cutOver();
         try (Connection dump = rig.old.connectApplication()) {
             dump.setAutoCommit(false);
             Database.execute(dump, "SET application_name = 'dump'; SELECT FROM boxes");
-            rig.commitContract().awaitWaiting("(application, dump)");
-            assertThatThrownBy(() -> rig.old.texts("TABLE boxes")).hasMessageContaining("permission denied");
+            rig.beginContract().awaitWaiting("(application, dump)");
+            Rig.served(rig.wrapped("UPDATE boxes SET note = 'paid' WHERE id = 1"));
+            assertThat(rig.old.texts("SELECT note FROM boxes WHERE id = 1")).containsExactly("paid");
         }
-        rig.awaitFacts(facts -> facts.move() == null);
+        rig.contract();
         assertThat(rig.old.tables()).isEmpty();
     }
 
@@ -83,7 +84,12 @@ class LongTransactionTest {
         rig.old.alter("GRANT SELECT (note) ON boxes TO PUBLIC");
         rig.amend().cutOver().beginContract().awaitFacts(facts -> facts.move().alone());
 
-        assertThatThrownBy(() -> rig.old.write("SELECT note FROM boxes")).hasMessageContaining("permission denied");
+        assertThatThrownBy(() -> rig.old.write(" COPY boxes (note) TO STDOUT"))
+                .hasMessageContaining("permission denied");
+        assertThatThrownBy(() -> rig.old.texts("TABLE boxes")).hasMessageContaining("moved to another store");
+        assertThatThrownBy(() -> rig.old.alterAsSuperuser("SELECT count(*) FROM boxes"))
+                .hasMessageContaining("moved to another store");
+        rig.old.alterAsSuperuser("ANALYZE");
         assertThat(rig.old.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT ${code}.shape()")))
                 .as("what would stop the drop")
                 .containsExactly("");

@@ -362,6 +362,7 @@ class MoveTest {
         // As if the column had come just after the gate.
         rig.commitContract().awaitWaiting("a column that the move does not know");
 
+        rig.old.alter("SET switchback.stale_reads = on");
         assertThat(rig.old.texts("SELECT DISTINCT colour FROM boxes")).containsExactly("red");
     }
 

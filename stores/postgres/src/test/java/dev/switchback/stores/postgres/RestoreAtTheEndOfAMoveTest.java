@@ -38,6 +38,9 @@ class RestoreAtTheEndOfAMoveTest {
     void contractKeepsTheOldTables() throws SQLException {
         Database.Backup earlier = rig.start().fill().cutOver().backUp(next);
 
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
+        rig.beginContract().awaitFacts(facts -> facts.move().alone());
+
         restoreWhileTheDropWaits(earlier, rig.old, rig::commitContract);
 
         assertTheWriteIsKept(next, rig.old);
@@ -50,6 +53,7 @@ class RestoreAtTheEndOfAMoveTest {
         if (fromBeforeTheMove) {
             rig.start().fill();
         }
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
 
         restoreWhileTheDropWaits(earlier, next, rig::commitRemoval);
 
@@ -57,10 +61,9 @@ class RestoreAtTheEndOfAMoveTest {
     }
 
     private void restoreWhileTheDropWaits(Database.Backup earlier, Database other, Runnable end) throws SQLException {
-        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
         try (Connection report = other.connectApplication()) {
             report.setAutoCommit(false);
-            Database.execute(report, "SET application_name = 'report'; SELECT FROM jobs");
+            Database.execute(report, "SET application_name = 'report'; LOCK jobs IN ROW EXCLUSIVE MODE");
             end.run();
             rig.awaitWaiting("(application, report)");
             earlier.restore();
@@ -76,7 +79,7 @@ class RestoreAtTheEndOfAMoveTest {
         rig.stopClearing().awaitFacts(facts -> facts.admitted() && facts.move() == null);
 
         assertThat(survivor.texts(TRIES)).containsExactly("0");
-        other.alterAsSuperuser("GRANT SELECT ON jobs TO PUBLIC");
+        other.alter("SET switchback.stale_reads = on");
         assertThat(other.texts(TRIES)).containsExactly("5");
     }
 }

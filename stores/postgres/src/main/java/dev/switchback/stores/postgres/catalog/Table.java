@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -109,7 +110,18 @@ public record Table(
             String definition,
             List<String> columns,
             String parent,
-            List<String> parentColumns) {}
+            List<String> parentColumns) {
+        /** Whether it makes its table's record key equal to its parent's, given those of a layout's tables. */
+        public boolean joins(Map<String, List<String>> recordKeys) {
+            List<String> parentKey = recordKeys.get(parent);
+            return parentKey != null
+                    && parentColumns.containsAll(parentKey)
+                    && parentKey.stream()
+                            .map(column -> columns.get(parentColumns.indexOf(column)))
+                            .toList()
+                            .equals(recordKeys.get(table));
+        }
+    }
 
     public static Optional<Table> find(Session session, String name) {
         return session

@@ -9,6 +9,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Keyless;
@@ -21,6 +22,7 @@ import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.EarlierRun;
+import dev.switchback.stores.postgres.shard.EndingKeys;
 import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
@@ -31,6 +33,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -144,7 +147,9 @@ record MoveLooker(Site site, Move move, int link) {
                                                         seen.verdictFingerprint(),
                                                         own,
                                                         Fingerprint.parse(oldFingerprint))))),
-                        cutOver ? contractBlockers(session, moving.get()) : List.of()),
+                        cutOver ? contractBlockers(session, moving.get()) : List.of(),
+                        List.of(),
+                        cutOver ? EndingKeys.ofMove(session, orders.layout(), move) : List.of()),
                 seen.writers(),
                 seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
                 seen.copiedRecords(),
@@ -154,7 +159,12 @@ record MoveLooker(Site site, Move move, int link) {
                         move.amendment(),
                         seen.shapeChanged()
                                 && new Unamended(session, site.names(), orders.layout(), move.layout())
-                                        .holdsUpAnUpgradeOf(stamp))));
+                                        .holdsUpAnUpgradeOf(stamp)),
+                awaitsCutover(seen) ? SchemaHistories.scripts(session, site.names()) : Map.of()));
+    }
+
+    private boolean awaitsCutover(Seen seen) {
+        return seen.standing().fences().stream().anyMatch(fence -> fence.authority() == move.isOld());
     }
 
     private Optional<Blocker> fault(Session session, Seen seen, Stamp stamp, Optional<Blocker> voided) {

@@ -1,38 +1,35 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Shelf;
-import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Scope;
-import java.util.List;
+import dev.switchback.stores.postgres.sql.Sql;
+import org.jspecify.annotations.Nullable;
 
 /** Plain SQL's reads of a move's old tables, which no fence stops, and which are stale once the new store serves alone. */
 record OldReaders(Site site) {
 
-    void shutOut(LayoutId move) {
-        try (Session session = site.server().foreground()) {
-            session.begin("")
-                    .commit(Shelf.ifAllowed(scope().with("layout", move).render("move/move_readers#shut_out")));
-        }
-    }
-
-    /** Once every link serves alone, we ourselves read the tables only to drop them. */
-    void shutOutOwner(Installed installed) {
-        site.stepFrom(
-                installed,
-                List.of(),
-                Site.LockMode.WRITERS,
-                session -> session.commit(Shelf.ifAllowed(scope().render("move/move_readers#shut_out_owner"))));
-    }
-
-    void letOwnerIn(Session dropping) {
-        dropping.execute(scope().render("move/move_readers#let_owner_in"));
-    }
-
-    private Scope scope() {
+    /** With an {@code attempt}, it first waits for those who are reading: a transaction that holds a table may not notice. */
+    void shutOut(LayoutId move, @Nullable LockAttempt attempt) {
         Scope scope = site.names().scope();
-        return scope.with("tables", scope.render("move/move_readers#tables"));
+        String isOpen = scope.render("move/move_readers#is_open");
+        String shutting = Shelf.ifAllowed(scope.with("layout", move)
+                .with("isOpen", isOpen)
+                .with("tables", scope.render("move/move_readers#tables"))
+                .with("shutter", Sql.literal(scope.render("move/move_readers#shutter")))
+                .render("move/move_readers#shut_out"));
+        site.installed()
+                .ifPresent(installed -> site.step(installed.tables(), LockMode.EVERYONE, session -> {
+                    if (session.isTrue(isOpen)) {
+                        session.begin("")
+                                .commit((attempt == null
+                                                ? ""
+                                                : site.lock(installed.tables(), LockMode.EVERYONE, attempt))
+                                        + shutting);
+                    }
+                }));
     }
 }

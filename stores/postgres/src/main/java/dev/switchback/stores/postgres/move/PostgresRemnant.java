@@ -4,7 +4,6 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Remnant;
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.InUse;
@@ -39,27 +38,7 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
 
     @Override
     public void remove(LockAttempt attempt) {
-        Installed installed = site.installed().filter(Installed::moving).orElse(null);
-        if (installed == null) {
-            return;
-        }
-        try {
-            remove(installed, attempt);
-        } catch (StoreException e) {
-            if (e.kind() == StoreException.Kind.CONTENDED && isOldStore()) {
-                new OldReaders(site).shutOutOwner(installed);
-            }
-            throw e;
-        }
-    }
-
-    private boolean isOldStore() {
-        try (Session session = site.server().brief()) {
-            return Moving.read(session, site.names())
-                    .filter(isMeant)
-                    .filter(Moving::isOld)
-                    .isPresent();
-        }
+        site.installed().filter(Installed::moving).ifPresent(installed -> remove(installed, attempt));
     }
 
     private void remove(Installed installed, LockAttempt attempt) {
@@ -81,7 +60,6 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
     }
 
     private String clearOld(Session session, Installed installed, Moving moving, Salvage salvage) {
-        new OldReaders(site).letOwnerIn(session);
         String drop = dropOldTables(session, installed, moving);
         return requireNothingNew()
                 + salvage.ofTablesAndOutbox(installed.tables())

@@ -122,7 +122,12 @@ public record PostgresSide(
 
     @Override
     public void shutOutReaders() {
-        new OldReaders(site).shutOut(move.layout().id());
+        new OldReaders(site).shutOut(move.layout().id(), null);
+    }
+
+    @Override
+    public void outlastReaders(LockAttempt attempt) {
+        new OldReaders(site).shutOut(move.layout().id(), attempt);
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
+import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.LeastEpoch;
@@ -26,7 +27,6 @@ import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Collections;
 import java.util.List;
@@ -214,13 +214,13 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
 
     /** Such a tool takes a database without its table for one that is new, and runs its scripts again. */
     private void requireHistories(Origin origin, Refusals refusals) {
-        String query = new Scope().render("plan/surroundings#histories");
-        List<String> staying = inspector.onEveryShard(request.store(), (session, _) -> session.texts(query)).stream()
-                .flatMap(List::stream)
-                .distinct()
-                .filter(table -> !origin.mapping().has(table))
-                .toList();
-        List<List<String>> held = inspector.onEveryShard(target, (session, _) -> session.texts(query));
+        List<String> staying =
+                inspector.onEveryShard(request.store(), (session, _) -> SchemaHistories.tables(session)).stream()
+                        .flatMap(List::stream)
+                        .distinct()
+                        .filter(table -> !origin.mapping().has(table))
+                        .toList();
+        List<List<String>> held = inspector.onEveryShard(target, (session, _) -> SchemaHistories.tables(session));
         for (int shard = 0; shard < held.size(); shard++) {
             for (String table : staying) {
                 if (!held.get(shard).contains(table)) {

@@ -120,6 +120,15 @@ public record Looker(Site site) {
                                 .toList(),
                         seen.open() && migration != null
                                 ? contractBlockers(session, seen, migration.plan())
+                                : List.of(),
+                        List.of(),
+                        seen.open()
+                                        && migration != null
+                                        && installed
+                                                .layout()
+                                                .equals(orders.layout().id())
+                                ? EndingKeys.ofSplit(
+                                        session, orders.layout(), Objects.requireNonNull(installed.expansion()))
                                 : List.of());
         return Optional.of(new Look(
                 start.get().number(),

@@ -113,12 +113,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
     private void noKeyJoinsNewRecords() {
         for (Table.ForeignKey key : expansion.heldBack()) {
             List<String> parentKey = expansion.recordKeys().get(key.parent());
-            if (parentKey != null
-                    && key.parentColumns().containsAll(parentKey)
-                    && !parentKey.stream()
-                            .map(column -> key.columns().get(key.parentColumns().indexOf(column)))
-                            .toList()
-                            .equals(expansion.recordKeys().get(key.table()))) {
+            if (parentKey != null && key.parentColumns().containsAll(parentKey) && !key.joins(expansion.recordKeys())) {
                 refusals.add(
                         "unsupported_table",
                         "the foreign key " + key.name() + " points at another record's row in the new table "

@@ -30,3 +30,5 @@ FROM pg_settings JOIN (VALUES
   -- The default stands, but not what another client of a pooler has left behind.
   ('search_path', NULL)
 ) ours(name, wanted) USING (name)
+-- A move's old tables go on answering us when they answer nobody else.
+UNION ALL SELECT 'switchback.stale_reads', 'on'

@@ -1,10 +1,11 @@
 -- The end of plain SQL's reads in a move's old store.
 
 -- name: shut_out
--- REVOKE waits for no reader. The owner keeps its right, because foreign keys are checked with it, and other links may still land records.
+-- It waits for no reader. COPY of a whole table plans nothing, and so passes the shutter: the REVOKE is for that.
+-- The owner keeps its right, because foreign keys are checked with it, and other links may still land records.
 DECLARE
   _changed json;
-  _revoke text;
+  _statement text;
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
   IF to_regclass(${codeName} || '.redefined') IS NULL OR to_regnamespace(${moveName}) IS NULL THEN
@@ -12,55 +13,47 @@ BEGIN
   END IF;
   -- The server's links take turns. A call that comes late must leave a later move's tables alone.
   PERFORM FROM ${move}.move WHERE is_old AND layout <= ${layout} FOR UPDATE;
-  IF NOT FOUND THEN
+  IF NOT FOUND OR NOT (${isOpen}) THEN
     RETURN;
   END IF;
-  FOR _revoke IN
-    SELECT DISTINCT format('REVOKE SELECT ON %s FROM %s CASCADE', c.oid::regclass, CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END)
+  _changed := (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r);
+  EXECUTE ${shutter};
+  FOR _statement IN
+    SELECT format('CREATE STATISTICS %1$s.shutter_%2$s ON (%1$s.shutter()) FROM %3$s', ${moveName}, id::oid, id) FROM (${tables}) t
+    UNION
+    SELECT format('REVOKE SELECT ON %s FROM %s CASCADE', c.oid::regclass, CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END)
     FROM (${tables}) t JOIN pg_class c ON c.oid = t.id,
          -- As a lateral UNION ALL, this crashes PostgreSQL 18.6.
          unnest(c.relacl || ARRAY(SELECT unnest(attacl) FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)) held(acl), aclexplode(ARRAY[held.acl]) x
     WHERE x.privilege_type = 'SELECT' AND x.grantee NOT IN (c.relowner, quote_ident(current_user)::regrole)
   LOOP
-    _changed := coalesce(_changed, (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r));
-    EXECUTE _revoke;
+    EXECUTE _statement;
   END LOOP;
   -- Any other change that the new store lacks must still stop the drop.
-  IF _changed IS NOT NULL THEN
-    PERFORM ${code}.agree(json_agg(r))
-    FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind = 'rights for'
-          EXCEPT SELECT * FROM json_to_recordset(_changed) k(holder text, kind text, name text)) r;
-  END IF;
+  PERFORM ${code}.agree(json_agg(r))
+  FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind IN ('rights for', 'statistics object')
+        EXCEPT SELECT * FROM json_to_recordset(_changed) k(holder text, kind text, name text)) r;
 END;
 
 -- name: tables
-SELECT c.oid::regclass AS id, c.relowner::regrole AS owner,
-       EXISTS (SELECT FROM aclexplode(coalesce(c.relacl, acldefault('r', c.relowner))) x WHERE x.grantee = c.relowner AND x.privilege_type = 'SELECT') AS reads
+SELECT c.oid::regclass AS id
 FROM ${state}.state s, unnest(s.tables) name,
      LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id) JOIN pg_class c ON c.oid = t.id
 WHERE pg_has_role(c.relowner, 'USAGE')
 
--- name: shut_out_owner
--- For a drop that is held up. A table with a foreign key to one that stays is left, or deletes in that one would fail.
-DECLARE
-  _table record;
+-- name: shutter
+-- Whoever plans a query of a table first works out the constant expressions of its statistics objects, a superuser too.
+-- We may go on, as may foreign keys' checks and ANALYZE.
+CREATE FUNCTION ${move}.shutter() RETURNS integer LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $shutter$
 BEGIN
-  FOR _table IN
-    WITH going AS (${tables})
-    SELECT * FROM going WHERE reads AND NOT EXISTS (
-      SELECT FROM pg_constraint WHERE contype = 'f' AND conrelid = id AND confrelid NOT IN (SELECT id FROM going))
-  LOOP
-    EXECUTE format('REVOKE SELECT ON %s FROM %s', _table.id, _table.owner);
-  END LOOP;
-END;
+  IF current_setting('switchback.stale_reads', true) IS DISTINCT FROM 'on' AND current_setting('application_name') <> 'switchback'
+     AND pg_trigger_depth() = 0 AND current_query() !~* '^\s*(analy[sz]e|vacuum)\M' THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'this table has moved to another store, and is no longer written here',
+      HINT = 'Connect to a router''s SQL port, or to the new store. To read its last rows, SET switchback.stale_reads = on.';
+  END IF;
+  RETURN 0;
+END $shutter$;
+GRANT EXECUTE ON FUNCTION ${move}.shutter() TO PUBLIC;
 
--- name: let_owner_in
--- Only the transaction that drops the tables sees this.
-DO $switchback$
-DECLARE
-  _table record;
-BEGIN
-  FOR _table IN SELECT * FROM (${tables}) going WHERE NOT reads LOOP
-    EXECUTE format('GRANT SELECT ON %s TO %s', _table.id, _table.owner);
-  END LOOP;
-END $switchback$
+-- name: is_open
+SELECT to_regprocedure(${moveName} || '.shutter()') IS NULL AND to_regnamespace(${moveName}) IS NOT NULL

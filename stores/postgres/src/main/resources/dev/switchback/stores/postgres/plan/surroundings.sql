@@ -10,7 +10,3 @@ FROM unnest(${names}) WITH ORDINALITY given(name, place) ORDER BY place
 CASE WHEN EXISTS (SELECT FROM pg_db_role_setting, pg_options_to_table(setconfig)
                   WHERE lower(option_name) = lower(${setting}) AND setrole = (SELECT oid FROM pg_roles WHERE rolname = session_user))
      THEN format('ROLE %I IN ', session_user) ELSE '' END || 'DATABASE ' || quote_ident(current_database())
-
--- name: histories
--- The tables in which Flyway and Liquibase, which run through a DataSource, note their scripts.
-SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE tablename IN ('flyway_schema_history', 'databasechangelog') ORDER BY 1

@@ -1,0 +1,72 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Phrase;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Staging;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The old tables' foreign keys that the new layout lacks. One that only ties a record's rows to each other is left out. */
+public final class EndingKeys {
+    private EndingKeys() {}
+
+    /** A table that keeps its name keeps its keys too. */
+    static List<String> ofSplit(Session session, Layout old, Expansion expansion) {
+        return of(
+                session,
+                old,
+                key -> goes(key, expansion.dropped())
+                        && !Staging.stagedNames(expansion.replacements()).containsKey(key.table())
+                        && expansion.heldBack().stream()
+                                .noneMatch(other -> other.parent().equals(key.parent())
+                                        && other.columns().equals(key.columns())));
+    }
+
+    public static List<String> ofMove(Session session, Layout old, Move move) {
+        String given = move.transplant().create() + move.transplant().atContract();
+        return of(
+                session,
+                old,
+                key -> Phrase.statements(given).stream().noneMatch(statement -> adds(statement, key))
+                        && Alteration.of(move.amendment()).carried().stream()
+                                .noneMatch(carried -> carried.rule().relation().equals(key.table())
+                                        && carried.rule().name().equals(key.name())));
+    }
+
+    private static boolean adds(Phrase statement, Table.ForeignKey key) {
+        return statement
+                .placesOf("add")
+                .anyMatch(add -> statement.at(add - 1).is(Phrase.lastName(key.table()))
+                        && statement.from(add, "key").is("add", "constraint", key.name(), "foreign"));
+    }
+
+    private static boolean goes(Table.ForeignKey key, List<Doomed> dropped) {
+        return dropped.contains(new Doomed(key.table(), null))
+                || key.columns().stream().anyMatch(column -> dropped.contains(new Doomed(key.table(), column)));
+    }
+
+    private static List<String> of(Session session, Layout old, Predicate<Table.ForeignKey> ends) {
+        Map<String, List<String>> recordKeys = new HashMap<>();
+        List<Table.ForeignKey> keys = new ArrayList<>();
+        for (TableSpec spec : old.tables()) {
+            Table.find(session, spec.name()).ifPresent(table -> {
+                recordKeys.put(table.name(), table.recordKey(spec));
+                keys.addAll(table.foreignKeys());
+            });
+        }
+        return keys.stream()
+                .filter(key -> !key.joins(recordKeys) && ends.test(key))
+                .map(key -> key.name() + " on " + key.table())
+                .toList();
+    }
+}
