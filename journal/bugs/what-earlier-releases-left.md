@@ -12,7 +12,7 @@ The README admitted seven cases. None had been run.
 | A store with no `sslmode` | No connection is made, and the agent is not ready, which stops a rolling upgrade at the first one. | `TlsSettingsTest`, `ShardsTest` |
 | Rights from default privileges | `extra_grants` blocks the gates until they are revoked, or given in the old store and amended. Revoking them unasked could stop an application. Only tables, partitions and sequences are looked at. | `NoWiderRightsTest` |
 | A move that names no `when_down` | It waits, as it did when it began. | `SuspensionsTest` |
-| A move whose triggers were never checked for a canary | It gets none until `amend` has checked them. | `HandoffsTest`, `AmendedBehaviourTest` |
+| A move whose triggers were never checked for a canary | It gets none until `amend` has checked them. | `MovesTest`, `OwnPlacementTest` |
 
 ## What failed on the way
 - **A version that is used twice on a disk with format 2's triggers** stays. Upgrading before the admission was written and taken out again: it marks the same suspects that [must keep their versions](version-used-twice.md) when a stopped fleet

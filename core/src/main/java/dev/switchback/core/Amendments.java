@@ -71,7 +71,11 @@ final class Amendments {
                 : earlier.structures().equals(found.structures())
                         && found.changes().isEmpty();
         if (known && found.layout().equals(migration.orders().layout())) {
-            return Commands.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
+            if (migration.equals(dataset.running())) {
+                return Commands.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
+            }
+            draft.emit(new Event.MigrationSet(migration));
+            return Commands.changed("the triggers of " + migration.name() + " have been checked", dataset.epoch());
         }
         // No fence takes it: raising one would have a store send all the values that it owes at once.
         boolean rereads = found.changes().contains(Amendment.REREADS);
@@ -89,15 +93,15 @@ final class Amendments {
 
     private static Migration underItsTriggers(Dataset dataset, @Nullable Blocker noCanary) {
         Migration migration = dataset.running();
-        if (noCanary == null) {
+        if (!dataset.moving()) {
             return migration;
         }
         int cutOver = dataset.slicesIntendedFor(migration.layoutId());
-        if (cutOver > 0 && cutOver < dataset.slices()) {
+        if (noCanary != null && cutOver > 0 && cutOver < dataset.slices()) {
             throw ProblemException.refused(
                     noCanary.code(), noCanary.message(), "roll the canary back first; then " + noCanary.next());
         }
-        return migration.withoutCanary(noCanary);
+        return migration.resurveyed(noCanary);
     }
 
     /** Only the queries may change. {@code create} may be brought up to date for its readers, but is not run again. */

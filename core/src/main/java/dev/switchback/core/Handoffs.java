@@ -16,6 +16,7 @@ import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.routing.PortSessions;
+import dev.switchback.protocol.spec.MoveDesign;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +46,7 @@ final class Handoffs {
                         done + " of " + dataset.slices() + " slices are already cut over", dataset.epoch());
             }
             if (wanted < dataset.slices() && dataset.moving()) {
-                Gates.require(
-                        Stream.ofNullable(migration.move().design().noCanary()).toList());
+                Gates.require(againstACanary(migration));
             }
             Map<Integer, Set<Integer>> buckets =
                     port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
@@ -67,6 +67,18 @@ final class Handoffs {
             int total = done + buckets.values().stream().mapToInt(Set::size).sum();
             return Commands.changed("cutting over to " + total + " of " + dataset.slices() + " slices", epoch);
         });
+    }
+
+    private static List<Blocker> againstACanary(Migration move) {
+        MoveDesign design = move.move().design();
+        if (design.surveyed() || design.noCanary() != null) {
+            return Stream.ofNullable(design.noCanary()).toList();
+        }
+        return List.of(Blocker.of(
+                "no_canary",
+                "an earlier release began " + move.name()
+                        + ", and did not prove that its triggers keep to their own records",
+                "have that checked: " + Next.amend(move.name()) + "; or cut over whole"));
     }
 
     static Outcome rollback(Draft draft, Command.Rollback command, List<Integer> unreachable) {

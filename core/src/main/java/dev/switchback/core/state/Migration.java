@@ -220,9 +220,9 @@ public record Migration(
                 next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst, move().detachedAt()));
     }
 
-    public Migration withoutCanary(Blocker why) {
+    public Migration resurveyed(@Nullable Blocker doubt) {
         return with(next -> next.move = new MoveOrders(
-                move().store(), move().design().withoutCanary(why), move().drainFirst(), move().detachedAt()));
+                move().store(), move().design().resurveyed(doubt), move().drainFirst(), move().detachedAt()));
     }
 
     public Migration withStore(StoreSpec store) {

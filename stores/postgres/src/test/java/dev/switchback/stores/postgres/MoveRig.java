@@ -136,8 +136,8 @@ final class MoveRig implements AutoCloseable {
         ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
         structures.put("format", 1).remove(List.of("whole_rows", "demands"));
         return earlierDesign
-                ? new MoveDesign(design.slicing(), Json.text(structures))
-                : new MoveDesign(design.slicing(), design.structures(), design.noCanary(), portOnly);
+                ? new MoveDesign(design.slicing(), Json.text(structures), null, false, false)
+                : new MoveDesign(design.slicing(), design.structures(), design.noCanary(), portOnly, true);
     }
 
     /** Attaches the mirror, and leaves the copy paused. */
@@ -414,10 +414,14 @@ final class MoveRig implements AutoCloseable {
         return inspectAmendment().verify();
     }
 
+    /** What {@code amend} would find. */
+    Inspection.Amended surveyForAmend() {
+        return driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
+    }
+
     /** The agent gets it with the next orders. */
     MoveRig inspectAmendment() {
-        Inspection.Amended found =
-                driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
+        Inspection.Amended found = surveyForAmend();
         added = found.layout();
         Epoch least = amendment == null ? null : amendment.leastEpoch();
         if (found.changes().contains(Amendment.REREADS)) {

@@ -59,7 +59,7 @@ record AmendedBehaviour(Slicing slicing, MoveDesign design, List<Redefinition> f
                         && placements.keySet().containsAll(definitions.tablesReachedBy(each)))
                 .flatMap(trigger -> new OwnPlacement(definitions, placements).doubt(trigger, splitsShards).stream())
                 .toList();
-        Refusals.throwIfAny(splitsShards ? doubts : List.of());
+        Refusals.throwIfAny(splitsShards && bringsCode() ? doubts : List.of());
         return doubts;
     }
 }

@@ -104,7 +104,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 alteration.redefinitions().stream()
                         .filter(each -> each.amendment() > Stamp.numberOf(request.earlier()))
                         .toList());
-        return !behaviour.bringsCode()
+        return !behaviour.bringsCode() && move.design().surveyed()
                 ? null
                 : Stream.of(
                                 inspector.onEveryShard(
