@@ -76,7 +76,7 @@ bit authority, ackedPresent, suspect[2];
 byte epoch = 1, readmit = 1, layout = 1, writes, acked, ackedVersion;
 mtype:phase = { STARTING, ALONE, SUSPENDED, OPEN, RESTORED, RECALLING, RECONCILING };
 mtype:phase phase = STARTING;
-bool lost_write, went_back, stores_differ, false_intact;
+bool lost_write, went_back, stores_differ;
 
 #define MIRRORED (phase == OPEN || phase == RECALLING || phase == RECONCILING)
 
@@ -267,10 +267,6 @@ active proctype SweepAlone() {
 /* One delete is as good as a later one. */
 #define LACKS(s) (st[s].write < acked && (st[s].present || ackedPresent))
 
-/* The horizons vouch for the old store's record, so that it may reject a write in flight. A higher bound on the counter only vouches less. */
-#define INTACT st[OLD].last >= st[NEW].first && st[NEW].horizon > 0 && \
-               COUNTER(ackedVersion) <= COUNTER(st[NEW].horizon) && VERSION(EPOCH(st[NEW].horizon), COUNTER(ackedVersion)) <= st[OLD].horizon
-
 /* The new store's record is not the one that the write was made on. What stands is then the authority's, and the other is saved. */
 #define CONTESTED ((st[NEW].copied || st[NEW].version) && \
                    (st[NEW].present != base.present && !BROKEN(NO_ABSENT_RIVAL) || st[NEW].present && st[NEW].version > base.version))
@@ -309,8 +305,7 @@ active [RESTORES] proctype Restore() {
   d_step {
     phase == OPEN && (s == NEW || st[NEW].copied || snapshot.write == st[OLD].write);
     if :: s == NEW && snapshot.layout != layout -> copy(snapshot, blank); snapshot.layout = layout :: else fi;
-    copy(st[s], snapshot); copy(snapshot, blank); phase = RESTORED;
-    false_intact = s == OLD && INTACT && LACKS(OLD); assert(!false_intact)
+    copy(st[s], snapshot); copy(snapshot, blank); phase = RESTORED
   }
 #if UNFENCED
   atomic {

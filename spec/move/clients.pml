@@ -6,10 +6,8 @@
 #define SLOW_READ 1
 typedef Read {
   bit  list;
-  bit  sql;       /* a wrapped SQL transaction on the new store */
-  byte settled;   /* sql: the epoch of the new store's fence in the round that settled it */
+  bit  drained;   /* a list from the old store: the new one has since finished with what had landed */
   bit  store;
-  bit  spoiled;   /* something was undone since it read */
   byte route;     /* its epoch, or 0 while there is no such read */
   byte floor;     /* what clients had seen when it arrived */
   bit  fetched;
@@ -20,7 +18,7 @@ Read slow;
 /* Record `which` is acknowledged or read, by a request that arrived when `before` had been seen. */
 inline observe(which, before) {
   assert(stale_write || (history[which] & stale) == 0);
-  assert(refused_seen || (history[which] & undone) == 0);
+  assert(refused_seen || (history[which] & refused) == 0);
   assert(went_back || HAS(history[which], before));
   assert(went_back || HAS(history[which], seen) || HAS(seen, history[which]));  /* one line of descent */
   seen = seen | history[which]
@@ -32,65 +30,64 @@ SCRATCH byte n, due;
 
 inline endSlowRead() {
   for (n : 0 .. COURIERS) { parcel[n].answers = parcel[n].answers & ~SLOW_READ }
-  slow.list = 0; slow.sql = 0; slow.settled = 0; slow.store = 0; slow.spoiled = 0;
+  slow.list = 0; slow.drained = 0; slow.store = 0;
   slow.route = 0; slow.floor = 0; slow.fetched = 0; slow.rec = 0
 }
 
 /* ---- Who a courier's round answers, by what its take sees ---- */
 
-#define SAME_RUN(s, e) (st[s].admitted <= (e) || BROKEN(NO_ADMITTED_AT))
-#define CAN_TAKE(s) (VALID(s) || BROKEN(NO_TAKE_VALID))
+#define SAME_RUN(e) (st[OLD].admitted <= (e) || BROKEN(NO_ADMITTED_AT))
+#define CAN_TAKE (VALID(OLD) || BROKEN(NO_TAKE_VALID))
 
-#define READ_STANDS(s) (SAME_RUN(s, slow.route) && !slow.spoiled && !slow.settled)
 #define LIST_STANDS(s) \
-  ((!st[s].reconciling || (s == OLD && lastSuspension >= EPOCH(OLD))) && (s == OLD || st[NEW].alone) && !slow.spoiled && \
-   ((st[s].admitted <= slow.route && EPOCH(s) == slow.route) || BROKEN(NO_LIST_RUN)))
+  ((!st[s].reconciling || (s == OLD && lastSuspension >= EPOCH(OLD))) && (s == OLD -> slow.drained : st[NEW].alone) && \
+   (EPOCH(s) == slow.route || BROKEN(NO_LIST_RUN)))
 
 /* Sets `due`. Answering every request that it may, at the earliest moment, is the hardest to keep. */
-inline findDue(at) {
+inline findDue() {
   due = 0;
   for (n : 2 .. WRITES + 1) {
     if
-    :: (writtenOn[at] & ~acked & ~undone & BIT(n)) && SAME_RUN(at, EPOCH_OF(written[n])) -> due = due | BIT(n)
+    :: (writtenOnOld & ~acked & BIT(n)) && SAME_RUN(EPOCH_OF(written[n])) -> due = due | BIT(n)
     :: else
     fi
   }
   if
-  :: slow.fetched && slow.store == at && (slow.list -> LIST_STANDS(at) : READ_STANDS(at)) -> due = due | SLOW_READ
+  :: slow.fetched && slow.store == OLD && (slow.list -> LIST_STANDS(OLD) : SAME_RUN(slow.route)) -> due = due | SLOW_READ
   :: else
   fi
 }
 
 inline answerSlowRead() { observe(slow.rec, slow.floor); endSlowRead() }
 
-inline answer(requests, epochSeen) {
+inline answer(requests) {
   for (n : 2 .. WRITES + 1) {
     if :: requests & BIT(n) -> acknowledge(n) :: else fi
   }
-  if
-  :: (requests & SLOW_READ) && slow.sql -> slow.settled = epochSeen
-  :: (requests & SLOW_READ) && !slow.sql -> answerSlowRead()
-  :: else
-  fi
+  if :: requests & SLOW_READ -> answerSlowRead() :: else fi
 }
 
 /* ---- Writes ---- */
 
-inline write(on) {
+inline begin(where) {
   newest++;
-  if :: REJECTS && on == NEW && !st[on].outbox && !st[on].alone -> st[on].settled = st[on].version :: else fi;
-  st[on].version = NEXT_VERSION(on, EPOCH(on));
-  written[newest] = st[on].version;
-  history[newest] = history[st[on].rec] | BIT(newest);
-  writtenOn[on] = writtenOn[on] | BIT(newest);
-  if :: opened >= BIT(EPOCH(on) + 1) -> stale = stale | BIT(newest) :: else fi;
+  written[newest] = NEXT_VERSION(where, EPOCH(where));
+  history[newest] = history[st[where].rec] | BIT(newest);
+  if :: opened >= BIT(EPOCH(where) + 1) -> stale = stale | BIT(newest) :: else fi
+}
+
+/* In the old store, or in a new one that serves alone. The others are sealed: see couriers.pml. */
+inline write(on) {
+  begin(on);
+  if :: on == OLD -> writtenOnOld = writtenOnOld | BIT(newest) :: else fi;
+  st[on].version = written[newest];
   st[on].rec = newest;
   if
   :: st[on].alone -> acknowledge(newest)
   :: else -> st[on].outbox = st[on].version
   fi;
   if
-  :: BROKEN(EARLIER_ROUND) && parcel[0].job == DRAIN && parcel[0].from == on ->
+  :: BROKEN(EARLIER_ROUND) && parcel[0].job == DRAIN ->
      parcel[0].answers = parcel[0].answers | BIT(newest)
   :: else
   fi
@@ -99,15 +96,15 @@ inline write(on) {
 proctype Writers() {
   do
   :: d_step { newest <= WRITES && SERVING(OLD) -> write(OLD) }
-  :: d_step { newest <= WRITES && SERVING(NEW) -> write(NEW) }
+  :: d_step { newest <= WRITES && SERVING(NEW) && st[NEW].alone -> write(NEW) }
   od
 }
 
 /* ---- Reads and lists ---- */
 
-#define SETTLED(s) (st[s].outbox == 0 || BROKEN(NO_SETTLED_READS))
+#define SETTLED(s) ((s) == NEW || st[OLD].outbox == 0 || BROKEN(NO_SETTLED_READS))
 
-/* A reader of the new store checks the old store's fence. The agent does so after the read. Once the check
+/* A reader of the new store checks the old store's fence. The agent does so after the read, and the SQL port beside it. Once the check
  * fails at an opened epoch it fails for good, so making it on arrival, as here, covers that. */
 #define BARRIER(e) \
   (BROKEN(NO_BARRIER) || (st[OLD].fence == MIRROR(e) && (VALID(OLD) || BROKEN(NO_BARRIER_VALID))))
@@ -120,9 +117,9 @@ inline arrive(where, e) { slow.store = where; slow.route = e; slow.floor = seen 
 #define LISTS_AT_ONCE(s) (BROKEN(NO_LIST_ROUND) -> VALID(s) && LIST_STANDS(s) : AT(s, AUTHORITY(slow.route)) && st[s].alone)
 
 inline fetch() {
-  slow.rec = st[slow.store].rec; slow.fetched = 1;
+  slow.rec = st[slow.store].rec; slow.fetched = 1; slow.drained = slow.list && (BROKEN(NO_LIST_DRAIN) || BROKEN(NO_LIST_ROUND));
   if
-  :: !slow.sql && (slow.list -> LISTS_AT_ONCE(slow.store) : SETTLED(slow.store)) -> answerSlowRead()
+  :: (slow.list -> LISTS_AT_ONCE(slow.store) : SETTLED(slow.store)) -> answerSlowRead()
   :: else
   fi
 }
@@ -133,14 +130,15 @@ inline fetch() {
 
 inline readList(source, routed) { slow.list = 1; arrive(source, routed); fetch() }
 
-/* After an SQL transaction the old store is still its mirror, or has come through the same handoffs since. */
-#define OLD_AGREES \
-  (BARRIER(slow.route) || (VALID(OLD) && EPOCH(OLD) == slow.settled && (!st[OLD].alone || BROKEN(SQL_IGNORES_DETACH))))
+/* The old store may be ahead of the new one, by a write whose holder has yet to commit. That the new one must be at the same
+ * epoch is a second guard against a list after contract, so that mutant breaks both. */
+#define NEW_HAS_ALL \
+  (VALID(OLD) && (SERVING(OLD) || (VALID(NEW) && (EPOCH(NEW) == EPOCH(OLD) || BROKEN(NO_CONTRACT_CLOSE)) && !st[NEW].outbox)))
 
 proctype Readers() {
   do
   :: d_step { SERVING(OLD) && SETTLED(OLD) -> observe(st[OLD].rec, seen) }
-  :: d_step { SERVING(NEW) && SETTLED(NEW) && (st[NEW].alone || BARRIER(EPOCH(NEW))) -> observe(st[NEW].rec, seen) }
+  :: d_step { SERVING(NEW) && (st[NEW].alone || BARRIER(EPOCH(NEW))) -> observe(st[NEW].rec, seen) }
 
   /* The two ways to spare a read its wait for a write in flight, before any cutover. The second assumes one write. */
   :: d_step { BROKEN(SHOWS_WRITE_IN_FLIGHT) && SERVING(OLD) && !served -> observe(st[OLD].rec, seen) }
@@ -150,8 +148,8 @@ proctype Readers() {
   :: d_step { READS && !slow.route && SERVING(NEW) && BARRIER(EPOCH(NEW)) -> arrive(NEW, EPOCH(NEW)) }
   :: d_step { slow.route && !slow.fetched && AT(NEW, AUTHORITY(slow.route)) -> fetch() }
 
-  :: d_step { READS && !slow.route && SERVING(NEW) && !st[NEW].alone -> slow.sql = 1; arrive(NEW, EPOCH(NEW)); fetch() }
-  :: d_step { slow.settled && OLD_AGREES -> answerSlowRead() }
+  :: d_step { slow.list && slow.store == OLD && !slow.drained && NEW_HAS_ALL -> slow.drained = 1 }
+  :: d_step { slow.list && slow.store == NEW && VALID(NEW) && LIST_STANDS(NEW) -> answerSlowRead() }
 
   :: d_step { CAN_LIST(OLD, 1) -> readList(OLD, 1) }
   :: d_step { CAN_LIST(OLD, 2) -> readList(OLD, 2) }

@@ -1,13 +1,13 @@
-/* Moving a record: take it at the sender, land it at the receiver, then clear or undo it at the sender. */
+/* Moving a record: take it at the sender, land it at the receiver, then clear or commit it at the sender. */
 
 inline drop(p) {
-  p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.kept = 0; p.answers = 0;
-  p.taken = 0; p.awaited = 0; p.intact = 0; p.own = 0
+  p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.answers = 0;
+  p.taken = 0; p.awaited = 0; p.own = 0
 }
 
-#define AWAITS_DRAIN(s, e) \
-  (intent[e].kind == HANDOFF -> intent[e].step == CLOSED && intent[e].to != (s) \
-                              : intent[e].kind == READMIT && intent[e].step == DRAINED(s) - 1)
+#define AWAITS_DRAIN(e) \
+  (intent[e].kind == HANDOFF -> intent[e].step == CLOSED && intent[e].to == NEW \
+                              : intent[e].kind == READMIT && intent[e].step == DRAINED - 1)
 
 #define IN_A_PASS(e) (intent[e].kind == SUSPEND && (intent[e].step == CAUGHT || intent[e].step == RESUMED))
 
@@ -20,72 +20,58 @@ inline take(p, what, sender) {
      p.awaited = intent[st[sender].readmit].step == SHIPPED(sender) - 1
   :: what == SHIP && IN_A_PASS(st[sender].readmit) -> p.awaited = 1; p.taken = intent[st[sender].readmit].step
   :: what == DRAIN ->
-     findDue(sender); p.answers = due; p.awaited = AWAITS_DRAIN(sender, EPOCH(sender));
-     if
-     :: REJECTS && sender == NEW && st[NEW].reconciling && !st[NEW].doubt ->
-        p.intact = st[NEW].settled + 1
-     :: else
-     fi;
-     if :: p.awaited || (slow.sql && (due & SLOW_READ)) -> p.taken = EPOCH(sender) :: else fi
+     findDue(); p.answers = due; p.awaited = AWAITS_DRAIN(EPOCH(OLD));
+     if :: p.awaited -> p.taken = EPOCH(OLD) :: else fi
   :: else
   fi
 }
 
 /* It answers that write alone, and nobody looks at the sender again before it lands. */
-inline writeOwn(p, writer) {
-  write(writer);
-  p.job = DRAIN; p.leg = TAKEN; p.from = writer; p.own = 1;
-  p.rec = st[writer].rec; p.version = st[writer].version; p.stamp = EPOCH(writer); p.answers = BIT(newest)
+inline writeOwn(p) {
+  write(OLD);
+  p.job = DRAIN; p.leg = TAKEN; p.from = OLD; p.own = 1;
+  p.rec = st[OLD].rec; p.version = st[OLD].version; p.stamp = EPOCH(OLD); p.answers = BIT(newest)
 }
 
-#define CAN_WRITE_OWN(s) (OWN && newest <= WRITES && SERVING(s) && !st[s].alone)
-#define CAN_DRAIN(s) (CAN_TAKE(s) && st[s].outbox)
+/* A write of the new store, which stays unseen until its holder commits. commit.pml has these steps more finely. */
+inline seal(p) {
+  begin(NEW);
+  p.job = SEALED; p.leg = TAKEN; p.from = NEW; p.rec = newest; p.version = written[newest]; p.stamp = EPOCH(NEW);
+  st[NEW].outbox = newest; holding = 1
+}
+
+#define CAN_SEAL (newest <= WRITES && SERVING(NEW) && !st[NEW].alone && !st[NEW].outbox)
+#define CAN_WRITE_OWN (OWN && newest <= WRITES && SERVING(OLD) && !st[OLD].alone)
+#define CAN_DRAIN (CAN_TAKE && st[OLD].outbox)
 #define CAN_COPY     (SERVING(OLD) && (!st[OLD].alone || BROKEN(COPY_WHILE_ALONE)) && !st[NEW].copied)
 
 #define TO(p) st[OTHER(p.from)]
 #define STAMP(p) (BROKEN(LATE_STAMP) -> st[p.from].stamp : p.stamp)
 #define ACCEPTS(p) \
   (AT(OTHER(p.from), MIRROR(STAMP(p))) || (p.own && BROKEN(OWN_AT_ANY_FENCE)) || \
+   (p.job == SEALED && BROKEN(SEALED_AT_ANY_FENCE)) || \
    (p.job == COPY && (BROKEN(NO_COPY_FENCE) || (BROKEN(COPY_WHILE_ALONE) && VALID(NEW)))))
 
 #define NEWER(p) (p.version > TO(p).version)
 #define WINS(p) \
   (p.job == COPY -> !TO(p).rec || BROKEN(NO_COPY_GUARD) || (BROKEN(NO_TOMBSTONE) && TO(p).rec == TOMBSTONE) : NEWER(p))
 
-/* The mark is tested first: an undo lands at a higher version, and must not let in the write that it undid. */
-#define MARKED(p) \
-  ((BROKEN(NO_REFUSED_LOWER) -> p.version == TO(p).refused : p.version <= TO(p).refused) && \
-   (NEWER(p) || !BROKEN(HIGHER_BEATS_REFUSED)) && !(p.own && BROKEN(OWN_PAST_REFUSED)))
-
-/* A store in doubt may have lost an acknowledged write, so its record is nothing to go back to unless the parcel shows it. */
-#define INTACT(p) (p.intact && (st[OLD].version + 1 >= p.intact || BROKEN(INTACT_AT_ANY_VERSION)))
-#define MAY_REJECT(p) (p.job == DRAIN && !p.own && p.from == NEW && (!st[OLD].doubt || INTACT(p) || BROKEN(REJECTS_IN_DOUBT)))
-
-inline reject(p) {
-  if
-  :: p.version > st[OLD].refused && !BROKEN(NO_REFUSED_MARK) -> st[OLD].refused = p.version
-  :: else
-  fi;
-  p.leg = REJECTED; p.rec = st[OLD].rec; p.kept = st[OLD].version; p.answers = 0; p.taken = 0; p.awaited = 0
-}
+/* What the new store wrote alone, after contract, the old one may be unable to hold. */
+#define FITS(p) (p.from == OLD || !intent[EPOCH_OF(p.version)].last)
 
 inline land(p) {
   if
-  :: ACCEPTS(p) && !MARKED(p) && (!p.own || NEWER(p)) ->
+  :: ACCEPTS(p) && FITS(p) && (!p.own || NEWER(p)) ->
      if
      :: WINS(p) ->
         assert(overwrote_newer || p.version >= TO(p).version);
         TO(p).rec = p.rec; TO(p).version = p.version
      :: else
      fi;
-     p.rec = 0; p.intact = 0; p.leg = LANDED;
+     p.rec = 0; p.leg = LANDED;
+     due = p.answers; p.answers = 0; answer(due);
      if
-     :: p.from == OLD || BROKEN(ACK_BEFORE_CLEAR) || (p.own && BROKEN(OWN_ACK_BEFORE_CLEAR)) ->
-        due = p.answers; p.answers = 0; answer(due, p.taken)
-     :: else
-     fi;
-     if
-     :: p.job == DRAIN -> if :: p.from == OLD -> p.stamp = 0 :: else fi
+     :: p.job == DRAIN -> p.stamp = 0
      :: p.job == COPY -> st[NEW].copied = 1; drop(p)
      :: p.job == SHIP ->
         if
@@ -95,57 +81,57 @@ inline land(p) {
         fi;
         drop(p)
      fi
-  :: ACCEPTS(p) && MARKED(p) && MAY_REJECT(p) -> reject(p)
   :: else ->
-     if :: BROKEN(ACK_ON_HIGHER) && TO(p).version > p.version -> due = p.answers; answer(due, p.taken) :: else fi;
+     if :: BROKEN(ACK_ON_HIGHER) && TO(p).version > p.version -> due = p.answers; answer(due) :: else fi;
      drop(p)
   fi
 }
 
-/* The old store's entries are removed unchecked. The new store's rounds answer only here, and only at the same stamp. */
 inline clear(p) {
+  if :: st[OLD].outbox <= p.version -> st[OLD].outbox = 0 :: else fi;
   if
-  :: p.from == OLD || st[NEW].stamp == p.stamp || BROKEN(NO_CLEAR_STAMP) ->
-     if
-     :: st[p.from].outbox <= p.version -> st[p.from].outbox = 0; st[p.from].settled = 0
-     :: REJECTS && p.from == NEW && st[NEW].outbox > p.version && st[NEW].settled < p.version -> st[NEW].settled = p.version
-     :: else
-     fi;
-     due = p.answers; answer(due, p.taken);
-     if
-     :: p.awaited && AWAITS_DRAIN(p.from, p.taken) ->
-        intent[p.taken].step = (intent[p.taken].kind == HANDOFF -> READY : DRAINED(p.from))
-     :: else
-     fi
+  :: p.awaited && AWAITS_DRAIN(p.taken) -> intent[p.taken].step = (intent[p.taken].kind == HANDOFF -> READY : DRAINED)
   :: else
   fi;
   drop(p)
 }
 
-#define UNDOES(p) \
-  ((VALID(NEW) || BROKEN(NO_UNDO_VALID)) && (st[NEW].stamp == p.stamp || BROKEN(NO_UNDO_STAMP)) && \
-   (st[NEW].version == p.version || BROKEN(NO_UNDO_VERSION)) && st[NEW].outbox)
-#define LOGGED(p, v) \
-  (BROKEN(LOGS_LAST_ONLY) -> v == p.version : v <= p.version && (v > p.kept || BROKEN(LOGS_ALL)))
+inline emptySlot() { st[NEW].outbox = 0; st[OLD].landed = 0; holding = 0 }
 
-inline undo(p) {
-  if
-  :: UNDOES(p) ->
-     for (n : 2 .. WRITES + 1) {
-       if
-       :: (writtenOn[NEW] & BIT(n)) && LOGGED(p, written[n]) ->
-          assert(acked_undone || !(seen & BIT(n)));
-          if :: SAME_RUN(NEW, EPOCH_OF(written[n])) || BROKEN(REFUSES_ANY_RUN) -> undone = undone | BIT(n) :: else fi
-       :: else
-       fi
-     }
-     st[NEW].rec = p.rec; st[NEW].settled = st[NEW].version;
-     st[NEW].version = (BROKEN(UNDO_IN_OLD_EPOCH) -> st[NEW].version + 1 : NEXT_VERSION(NEW, EPOCH(NEW)));
-     st[NEW].outbox = st[NEW].version;
-     if :: slow.fetched && slow.store == NEW && p.version > p.kept -> slow.spoiled = !BROKEN(NO_READ_RETRY) :: else fi
-  :: else
-  fi;
+#define HELD(p) (holding && st[NEW].outbox == p.rec)
+
+inline landSealed(p) {
+  st[OLD].rec = p.rec; st[OLD].version = p.version; p.leg = LANDED;
+  if :: st[NEW].outbox == p.rec -> st[OLD].landed = p.rec :: else fi
+}
+
+inline refuse(p) {
+  refused = refused | BIT(p.rec);
+  if :: HELD(p) -> emptySlot() :: else fi;
   drop(p)
+}
+
+inline commitSealed(p) {
+  if :: HELD(p) -> st[NEW].rec = p.rec; st[NEW].version = p.version; emptySlot(); acknowledge(p.rec) :: else fi;
+  drop(p)
+}
+
+#define CAN_RESOLVE (st[NEW].outbox && !holding && VALID(NEW) && !st[NEW].reconciling)
+
+/* A no stands for good, so the parcel is as if it had never been sent. */
+inline resolve() {
+  if
+  :: st[OLD].landed == st[NEW].outbox ->
+     if
+     :: st[OLD].version > st[NEW].version && !BROKEN(NO_ROLL_FORWARD) -> st[NEW].rec = st[OLD].rec; st[NEW].version = st[OLD].version
+     :: else
+     fi
+  :: else ->
+     for (n : 0 .. COURIERS - 1) {
+       if :: parcel[n].job == SEALED && parcel[n].rec == st[NEW].outbox -> drop(parcel[n]) :: else fi
+     }
+  fi;
+  emptySlot()
 }
 
 /* What the old store wrote before the new one became its mirror is the copy's to bring. An emptied old store is sent even what nobody wrote. */
@@ -153,11 +139,10 @@ inline undo(p) {
 #define LISTED(s) (EPOCH_OF(st[s].version) >= ((s) == OLD -> layout : 1) || ((s) == NEW && TO_BE_FILLED))
 #define RECONCILING(s, e) (VALID(s) && st[s].readmit == (e) && st[s].reconciling)
 
-/* An executor goes on to ship even where the old store, in doubt, has failed the new one's drain. */
 #define CAN_SHIP(s) \
   (RECONCILING(s, st[s].readmit) && LISTED(s) && \
    (intent[st[s].readmit].kind == SUSPEND -> s == OLD && intent[st[s].readmit].step >= CAUGHT && TO_BE_SENT(st[s].readmit) \
-                                          : intent[st[s].readmit].step >= DRAINED(OLD)))
+                                          : intent[st[s].readmit].step >= DRAINED))
 
 /* The second pass of a catch-up lists only what was written during the first. */
 #define TO_BE_SENT(e) (LISTED(OLD) && (intent[e].step != RESUMED || EPOCH_OF(st[OLD].version) >= (e)))
@@ -168,28 +153,27 @@ inline undo(p) {
 #define MINE parcel[me]
 
 /* The old store's entry is cleared late. Meanwhile the agent that landed it knows that this very version is settled. */
-#define HAS_LANDED(v) (MINE.own && MINE.leg == LANDED && MINE.from == OLD && (MINE.version == (v) || BROKEN(LANDED_ANY_VERSION)))
+#define HAS_LANDED(v) (MINE.own && MINE.leg == LANDED && (MINE.version == (v) || BROKEN(LANDED_ANY_VERSION)))
 
 /* The rounds of every agent and executor, the copy, and reconciling, any number of times. */
 proctype Courier(byte me) {
   do
-  :: d_step { me == 0 && CAN_TAKE(OLD) && !st[OLD].outbox -> findDue(OLD); answer(due, EPOCH(OLD)) }
-  :: d_step { me == 0 && SUSPENDS && EXCUSED -> findDue(OLD); answer(due, EPOCH(OLD)) }
-  :: d_step { me == 0 && CAN_TAKE(NEW) && !st[NEW].outbox -> findDue(NEW); answer(due, EPOCH(NEW)) }
-  :: d_step { !MINE.job && CAN_DRAIN(OLD) -> take(MINE, DRAIN, OLD) }
-  :: d_step { !MINE.job && CAN_DRAIN(NEW) -> take(MINE, DRAIN, NEW) }
-  :: d_step { !MINE.job && CAN_WRITE_OWN(OLD) -> writeOwn(MINE, OLD) }
-  :: d_step { !MINE.job && CAN_WRITE_OWN(NEW) -> writeOwn(MINE, NEW) }
+  :: d_step { me == 0 && ((CAN_TAKE && !st[OLD].outbox) || (SUSPENDS && EXCUSED)) -> findDue(); answer(due) }
+  :: d_step { me == 0 && holding -> holding = 0 }
+  :: d_step { me == 0 && CAN_RESOLVE -> resolve() }
+  :: d_step { !MINE.job && CAN_DRAIN -> take(MINE, DRAIN, OLD) }
+  :: d_step { !MINE.job && CAN_WRITE_OWN -> writeOwn(MINE) }
+  :: d_step { !MINE.job && CAN_SEAL -> seal(MINE) }
   :: d_step { SERVING(OLD) && HAS_LANDED(st[OLD].version) -> observe(st[OLD].rec, seen) }
   :: d_step { slow.fetched && slow.store == OLD && !slow.list && HAS_LANDED(written[slow.rec]) -> answerSlowRead() }
   :: d_step { !MINE.job && CAN_COPY -> take(MINE, COPY, OLD) }
   :: d_step { !MINE.job && CAN_SHIP(OLD) -> take(MINE, SHIP, OLD) }
   :: d_step { !MINE.job && CAN_SHIP(NEW) -> take(MINE, SHIP, NEW) }
-  :: d_step { MINE.leg == TAKEN -> land(MINE) }
-  :: d_step { MINE.leg == TAKEN && rejects < REJECTS && ACCEPTS(MINE) && NEWER(MINE) && MAY_REJECT(MINE) ->
-              rejects++; reject(MINE) }
-  :: d_step { MINE.leg == LANDED -> clear(MINE) }
-  :: d_step { MINE.leg == REJECTED -> undo(MINE) }
+  :: d_step { MINE.job != SEALED && MINE.leg == TAKEN -> land(MINE) }
+  :: d_step { MINE.job != SEALED && MINE.leg == LANDED -> clear(MINE) }
+  :: d_step { MINE.job == SEALED && MINE.leg == TAKEN && ACCEPTS(MINE) && NEWER(MINE) -> landSealed(MINE) }
+  :: d_step { MINE.job == SEALED && MINE.leg == TAKEN -> refuse(MINE) }
+  :: d_step { MINE.job == SEALED && MINE.leg == LANDED -> commitSealed(MINE) }
   :: d_step { MINE.job -> drop(MINE) }
   od
 }

@@ -5,8 +5,11 @@
 #define IS(e, k) (intent[e].kind == k)
 #define REACHED(e, s) (intent[e].step >= (s))
 
+/* A fence changes only once no transaction is past it. One may be lost at any time, so that stands for the wait. */
+inline awaitHolder(in_store) { holding = holding && in_store == OLD }
+
 inline close(s, e) {
-  if :: VALID(s) && st[s].fence < MIRROR(e) && !st[s].alone -> st[s].fence = MIRROR(e) :: else fi
+  if :: VALID(s) && st[s].fence < MIRROR(e) && !st[s].alone -> awaitHolder(s); st[s].fence = MIRROR(e) :: else fi
 }
 
 inline open(s, e) {
@@ -15,8 +18,8 @@ inline open(s, e) {
 }
 
 inline serveAlone(where, at) {
-  open(where, at);
-  st[where].alone = 1; st[where].reconciling = 0; st[where].doubt = 0; left[OTHER(where)] = 1;
+  awaitHolder(where); open(where, at);
+  st[where].alone = 1; st[where].reconciling = 0; left[OTHER(where)] = 1;
   if :: !BROKEN(NO_DETACH_SETTLES) -> st[where].outbox = 0 :: else fi
 }
 
@@ -83,13 +86,13 @@ inline reopenOld(e) {
 #define NAMED(s, e) (boot[s] == intent[e].runs[s])
 
 inline recordRun(s, e) {
-  if :: !st[s].valid -> st[s].valid = 1; st[s].admitted = e; st[s].doubt = 1 :: else fi
+  if :: !st[s].valid -> st[s].valid = 1; st[s].admitted = e :: else fi
 }
 
 inline beginReadmit(s, e) {
   if
   :: st[s].fence < MIRROR(e) && (NAMED(s, e) || BROKEN(NO_NAMED_RUN)) ->
-     recordRun(s, e);
+     awaitHolder(s); recordRun(s, e);
      st[s].fence = MIRROR(e); st[s].readmit = e; st[s].reconciling = 1;
      if :: !BROKEN(READMIT_KEEPS_ALONE) -> st[s].alone = 0 :: else fi;
      if :: !BROKEN(NO_RESTAMP) -> st[s].stamp = e :: else fi
@@ -117,8 +120,9 @@ inline seeOldBegun(e) {
   fi
 }
 
-inline seeEmpty(s, e) {
-  if :: VALID(s) && (!st[s].outbox || BROKEN(NO_READMIT_DRAIN)) -> advance(e, DRAINED(s)) :: else fi
+/* A commit that the new store has lost is left to the reconciling. */
+inline seeEmpty(e) {
+  if :: VALID(OLD) && (!st[OLD].outbox || BROKEN(NO_READMIT_DRAIN)) -> advance(e, DRAINED) :: else fi
 }
 
 /* After contract the old store needs nothing more, and may be unable to hold what the new one wrote alone. */
@@ -131,7 +135,12 @@ inline seeNothingToShip(s, e) {
 }
 
 inline endReadmit(s, e) {
-  if :: VALID(s) && (st[s].readmit == e || BROKEN(NO_DOUBT_CAS)) -> st[s].reconciling = 0; st[s].doubt = 0 :: else fi
+  if
+  :: VALID(s) && (st[s].readmit == e || BROKEN(NO_END_CAS)) ->
+     if :: s == NEW && st[NEW].reconciling -> emptySlot() :: else fi;
+     st[s].reconciling = 0
+  :: else
+  fi
 }
 
 inline endAfterReconciling(which, of_epoch) {
@@ -204,8 +213,7 @@ proctype Executors(byte me) {
   :: d_step { IS(me, READMIT) && st[NEW].readmit == me -> seeNewBegun(me) }
   :: d_step { IS(me, READMIT) && OLD_MAY_BEGIN(me) && st[OLD].fence < MIRROR(me) -> beginReadmit(OLD, me) }
   :: d_step { IS(me, READMIT) && EPOCH(OLD) == me -> seeOldBegun(me) }
-  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(OLD) - 1 -> seeEmpty(OLD, me) }
-  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(NEW) - 1 -> seeEmpty(NEW, me) }
+  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED - 1 -> seeEmpty(me) }
   :: d_step { IS(me, READMIT) && intent[me].step == SHIPPED(OLD) - 1 -> seeNothingToShip(OLD, me) }
   :: d_step { IS(me, READMIT) && intent[me].step == SHIPPED(NEW) - 1 -> seeNothingToShip(NEW, me) }
   :: d_step { IS(me, READMIT) && REACHED(me, ENDED(NEW) - 1) -> endAfterReconciling(NEW, me) }

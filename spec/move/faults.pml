@@ -18,7 +18,7 @@
 #define LOSES_ONLY_COPY(disk) PREDATES_EMPTIED(disk.fence)
 
 #define SAME_DATA(a, b) \
-  (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
+  (a.version == b.version && a.outbox == b.outbox && a.copied == b.copied)
 
 /* A restore always takes back the fence, but spares the data where that is the only copy. A snapshot
  * of a layout that has since been emptied is of no use, and that store is emptied again. */
@@ -32,6 +32,7 @@ proctype Restart() {
     fi
   }
   d_step {
+    if :: s == NEW -> emptySlot(); snapshot.outbox = 0 :: else fi;
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
     if
     :: s == OLD && LOSES_ONLY_COPY(snapshot) -> forfeit = 1

@@ -1,28 +1,23 @@
 /* At any moment everyone else may be gone. One fresh agent then carries out the last intent from its start,
- * and must leave one store open, the two equal, and the outboxes empty.
+ * and must leave one store open, the two equal, and nothing in flight.
  */
 
 #define SPARE parcel[COURIERS]
-SCRATCH byte rounds, side;
+SCRATCH byte side;
 
 inline carry(what, sender) {
   take(SPARE, what, sender); land(SPARE);
-  if
-  :: SPARE.leg == LANDED -> clear(SPARE)
-  :: SPARE.leg == REJECTED -> undo(SPARE)
-  :: else
-  fi
+  if :: SPARE.leg == LANDED -> clear(SPARE) :: else fi
 }
 
-/* A rejected record takes further rounds, for its undo. */
 inline drainBoth() {
-  for (rounds : 0 .. 7) {
-    if :: CAN_DRAIN(rounds % 2) -> carry(DRAIN, rounds % 2) :: else fi
-  }
+  if :: CAN_DRAIN -> carry(DRAIN, OLD) :: else fi;
+  holding = 0;
+  if :: CAN_RESOLVE -> resolve() :: else fi
 }
 
 inline reconcile() {
-  for (side : OLD .. NEW) { seeEmpty(side, epoch) }
+  seeEmpty(epoch);
   for (side : OLD .. NEW) {
     seeNothingToShip(side, epoch);
     if :: intent[epoch].step == SHIPPED(side) - 1 && CAN_SHIP(side) -> carry(SHIP, side) :: else fi
@@ -46,10 +41,6 @@ inline beginAfresh() {
   fi
 }
 
-/* A known limit: the old store is in doubt, so it can neither hold the new store's record nor have it undone. */
-#define STUCK_IN_DOUBT \
-  (!BROKEN(NEVER_STUCK) && st[OLD].doubt && st[NEW].version <= st[OLD].refused && \
-   (st[NEW].outbox || st[NEW].version > st[OLD].version))
 #define SINGLE (detached || contracting)
 
 inline judge() {
@@ -57,15 +48,11 @@ inline judge() {
   drainBoth();
   if :: CAN_COPY -> carry(COPY, OLD) :: else fi;
 
-  if
-  :: !STUCK_IN_DOUBT ->
-     assert(no_authority || (reported && AT(authority, AUTHORITY(epoch)) && !st[authority].doubt));
-     assert(no_authority || SINGLE || (AT(OTHER(authority), MIRROR(epoch)) && !st[OTHER(authority)].reconciling));
-     assert(stores_differ || SINGLE || st[OLD].rec == st[NEW].rec);
-     assert(stuck_entry || (!st[authority].outbox && (SINGLE || !st[OTHER(authority)].outbox)));
-     assert(refused_seen || (history[st[authority].rec] & undone) == 0)
-  :: else
-  fi
+  assert(no_authority || (reported && AT(authority, AUTHORITY(epoch)) && !st[authority].reconciling));
+  assert(no_authority || SINGLE || (AT(OTHER(authority), MIRROR(epoch)) && !st[OTHER(authority)].reconciling));
+  assert(stores_differ || SINGLE || st[OLD].rec == st[NEW].rec);
+  assert(stuck_entry || (!st[authority].outbox && (SINGLE || !st[OTHER(authority)].outbox)));
+  assert(refused_seen || (history[st[authority].rec] & refused) == 0)
 }
 
 inline pass() {

@@ -26,7 +26,6 @@
 typedef Store {
   bit  valid;     /* the run recorded with the fence is the running one */
   bit  alone;     /* the fence names no mirror */
-  bit  doubt;     /* it has restarted, and has not been reconciled since */
   bit  reconciling;
   bit  copied;    /* the copy's progress, which commits with its rows */
   byte fence;
@@ -36,22 +35,22 @@ typedef Store {
   byte declined;  /* new store: the epoch at which it never opens */
   byte rec;
   byte version;
-  byte outbox;    /* the highest version not yet settled, or 0 */
-  byte settled;   /* new store: the version before its first outbox entry */
-  byte refused    /* old store: the highest version that it rejected for good */
+  byte outbox;    /* old store: the highest version not yet settled. New store: the write in its slot. Or 0. */
+  byte landed     /* old store: the sealed write that has its yes, while that is in the slot */
 }
 Store st[2];
+bit  holding;     /* the transaction in the slot is still open */
 byte boot[2];     /* names a server's run: a restore cannot take it back */
 byte layout = 1;  /* the first epoch at which the new store was the mirror */
 
 inline assign(a, b) {
-  a.valid = b.valid; a.alone = b.alone; a.doubt = b.doubt; a.reconciling = b.reconciling;
+  a.valid = b.valid; a.alone = b.alone; a.reconciling = b.reconciling;
   a.fence = b.fence; a.stamp = b.stamp; a.admitted = b.admitted; a.readmit = b.readmit; a.declined = b.declined;
   assignData(a, b)
 }
 
 inline assignData(c, d) {
-  c.copied = d.copied; c.rec = d.rec; c.version = d.version; c.outbox = d.outbox; c.refused = d.refused; c.settled = d.settled
+  c.copied = d.copied; c.rec = d.rec; c.version = d.version; c.outbox = d.outbox; c.landed = d.landed
 }
 SCRATCH Store blank;
 
@@ -72,11 +71,11 @@ typedef Intent {
 #define CLOSED      1
 #define NEW_BEGUN   1
 #define OLD_BEGUN   2
-#define DRAINED(s)  (3 + (s))
-#define SHIPPED(s)  (5 + (s))
-#define ENDED(s)    (8 - (s))
-#define READY       8
-#define SAW_DECLINE 9
+#define DRAINED     3
+#define SHIPPED(s)  (4 + (s))
+#define ENDED(s)    (7 - (s))
+#define READY       7
+#define SAW_DECLINE 8
 
 /* The steps of a suspension. A pass that sends the new store what it lacks follows CAUGHT, and another RESUMED. */
 #define FENCED      1
@@ -106,10 +105,10 @@ byte trusted;     /* the old store's run in the last reported intent */
 
 /* ---- Agents ---- */
 
-mtype:job = { DRAIN, COPY, SHIP };
-mtype:leg = { TAKEN, LANDED, REJECTED };
+mtype:job = { DRAIN, COPY, SHIP, SEALED };
+mtype:leg = { TAKEN, LANDED };
 
-/* A record on its way to the other store, or the old store's own on its way back. */
+/* A record on its way to the other store. */
 typedef Parcel {
   mtype:job job;
   mtype:leg leg;
@@ -120,8 +119,6 @@ typedef Parcel {
   byte taken;     /* the epoch of the fence that its take saw, where someone waits for that; or a catch-up's step */
   bit  awaited;   /* an executor waits for it */
   bit  own;       /* a write packed it in its own transaction */
-  byte intact;    /* one more than a version past which none has been acknowledged, or 0 if none is known */
-  byte kept;      /* rejected: the version that the old store holds */
   byte answers    /* the requests that its landing answers: writes by name, and SLOW_READ */
 }
 /* The last is Finish's. */
@@ -132,12 +129,11 @@ Parcel parcel[COURIERS + 1];
 byte newest = 1;
 byte written[WRITES + 2];   /* each write's version */
 byte history[WRITES + 2];   /* the writes that a record descends from, itself included */
-byte writtenOn[2], acked, seen;
+byte writtenOnOld, acked, seen;
 byte stale;                 /* writes made after a later epoch was opened */
-byte undone;                /* writes that were undone in their own run, and so may have been refused */
+byte refused;               /* sealed writes whose landing has failed */
 byte opened;                /* the epochs at which some store was opened */
 byte openedOld;             /* those of them that followed a decline */
-byte rejects;
 bit  behind[2];             /* it lost data, and no readmit has been reported since */
 bit  left[2];               /* the other store has gone on alone */
 
@@ -145,5 +141,5 @@ bit  forfeit;               /* a restore has taken writes whose second copy was 
 bit  apart;                 /* a suspension has been fenced, and the new store has not caught up since */
 
 /* Always false: they put a name in the message of a failed assertion. */
-bit lost_write, went_back, stale_write, overwrote_newer, refused_seen, acked_undone;
+bit lost_write, went_back, stale_write, overwrote_newer, refused_seen;
 bit no_authority, stuck_entry, stores_differ;
