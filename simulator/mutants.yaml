@@ -61,13 +61,13 @@
 - name: version-guard
   rule: A record lands only over a lower version
   file: postgres/move/move_landing.sql
-  text: 'WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)'
-  replacement: 'WHERE true'
-  model: {file: MemoryOutbox.java, text: 'item.version().compareTo(disk.versionOf(item.key())) > 0', replacement: 'true'}
+  text: 'RETURN (_epoch, _counter) > (_than_epoch, _than_counter);'
+  replacement: 'RETURN true;'
+  model: {file: stores/Disk.java, text: 'version.compareTo(versionOf(key)) > 0', replacement: 'true'}
 - name: stamp
   rule: A record lands only where the fence is (stamp, mirror)
   file: postgres/move/move_landing.sql
-  text: 'epoch = _stamps[bucket + 1] AND NOT authority'
+  text: '_epoch = _stamp AND NOT _authority'
   replacement: 'true'
   model: {file: stores/Cargo.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}
 - name: run-token
@@ -143,9 +143,9 @@
 - name: contract-takes-all
   rule: Contract does not wait for the old store to take a write back
   file: agent/move/LinkSteps.java
-  text: 'reconciler.takeBack(next.courier()::drain);'
-  replacement: 'next.courier().drain();'
-  test: simulator FoundSchedulesTest#contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects
+  text: "if (!contracting) {\n                reconciler.send(next);"
+  replacement: 'if (true) { reconciler.send(next);'
+  test: simulator FoundSchedulesTest#contractEndsThoughARestoredOldStoreCannotTakeAWriteBack
 - name: late-contract
   rule: A readmit is carried out where a late contract step overtook it
   file: agent/move/LinkWork.java
@@ -169,33 +169,30 @@
   replacement: 'void answerEarly(T result) { members.addAll(waiters);'
 - name: vouched-reads
   rule: The old store vouches for each read of the new one
-  file: agent/move/LinkConfirmer.java
-  text: '!vouched.isEmpty() && vouched.get(bucket).equals(epoch)'
-  replacement: 'true'
+  file: agent/move/NewStoreConfirmer.java
+  text: 'answers.mirrored() == null || (pending'
+  replacement: 'true || (pending'
+  test: simulator FoundSchedulesTest#theNewStoreAnswersNothingThatTheOldOneDoesNotVouchFor
+- name: vouched-rejections
+  rule: And for each rejection, which tells of what the new one holds
+  file: agent/move/NewStoreConfirmer.java
+  text: '? servingAlone().isEmpty()'
+  replacement: '? false'
+  test: simulator FoundSchedulesTest#theNewStoreAnswersNothingThatTheOldOneDoesNotVouchFor
 - name: restarted-write
   rule: A write is not acknowledged across its store's restart
   file: agent/move/LinkConfirmer.java
-  text: 'taken.admittedAt().isAfter(first.epoch())'
-  replacement: 'false'
-- name: undone-write
-  rule: An undone write is not acknowledged
-  file: agent/move/LinkConfirmer.java
-  text: 'return taken.mark() == mark'
-  replacement: 'return true'
-- name: undone-read
-  rule: An undone write is not shown
-  file: agent/move/LinkConfirmer.java
-  text: '&& taken.mark() == mark;'
-  replacement: ';'
+  text: 'hasRestarted(taken, first.epoch()) ? unknown'
+  replacement: 'false ? unknown'
 - name: restarted-sql
-  rule: Wrapped SQL is not settled across its store's restart
+  rule: SQL is not settled across its store's restart
   file: agent/move/LinkConfirmer.java
-  text: 'epoch.isAfter(Epoch.NONE) && taken.admittedAt().isAfter(epoch)'
+  text: 'epoch.isAfter(Epoch.NONE) && hasRestarted(taken, epoch)'
   replacement: 'false'
 - name: handoff-drain
   rule: A handoff drains the outbox after the close
   file: agent/move/LinkSteps.java
-  text: '!areAt(from.courier().drain().epochs(), epochs)'
+  text: '!areAt(ends.drain(from), epochs)'
   replacement: 'false'
   test: simulator FoundSchedulesTest#aHandoffCarriesOverAWriteThatCommitsJustBeforeTheClose
 - name: reconcile-new
@@ -221,21 +218,15 @@
 - name: own-tied
   rule: A write brings no parcel of its own if its transaction wrote other records
   file: postgres/move/move_own.sql
-  text: 'current_setting(''switchback.captured'', true) IS DISTINCT FROM ''on'''
-  replacement: 'true'
+  text: '_apart AND current_setting(''switchback.captured'', true) IS DISTINCT FROM ''on'''
+  replacement: '_apart'
   test: stores/postgres OwnParcelTest#aRecordThatMustTravelWithOthersOrIsLargeGetsNoParcel
 - name: own-stamp
   rule: An own parcel lands only where the fence is (stamp, mirror)
   file: postgres/move/move_own.sql
-  text: 'f.epoch = _epoch AND NOT f.authority'
+  text: '${code}.is_mirror_at(_epoch, f.epoch, f.authority)'
   replacement: 'true'
   test: stores/postgres OwnParcelTest#theNewStoreDeclinesWhatIsUnusualAndChangesNothing
-- name: own-clear-stamp
-  rule: The new store clears it only at that stamp
-  file: postgres/move/move_own.sql
-  text: 'f.stamp = _epochs[_i]'
-  replacement: 'true'
-  test: stores/postgres OwnParcelTest#theOldStoreDeclinesWhatItHasRefusedAndTheNewOneClearsOnlyAtItsStamp
 - name: own-only
   rule: Own parcels answer nobody but their writers
   file: agent/traffic/Rounds.java
@@ -247,6 +238,69 @@
   file: agent/move/LinkSteps.java
   text: 'reconciler.send(next);'
   replacement: ''
+
+# A commit after cutover
+- name: yes-first
+  rule: The new store commits only what the old one has taken
+  file: agent/move/RoutedHolder.java
+  text: 'switch (commit.land(transaction.sealed())) {'
+  replacement: 'transaction.commit(); switch (commit.land(transaction.sealed())) {'
+- name: commit-before-ack
+  rule: A write is acknowledged only once its commit has succeeded
+  file: agent/move/RoutedHolder.java
+  text: 'throw unknown(ifItFails + e.getMessage());'
+  replacement: ''
+- name: silence-is-no-refusal
+  rule: A landing that gets no answer may have landed
+  file: agent/move/Commit.java
+  text: 'e.kind() == StoreException.Kind.LOST ? decide(transaction.seal()) : refusal(e)'
+  replacement: 'refusal(e)'
+- name: slot-left
+  rule: A holder with no decision leaves its slot
+  file: agent/move/RoutedHolder.java
+  text: 'case Verdict.Unknown(String why) -> throw unknown('
+  replacement: 'case Verdict.Unknown(String why) -> end(transaction::rollBack, '
+  test: agent RoutedHolderTest#withNoDecisionItLeavesTheSlotToTheResolver
+- name: roll-forward
+  rule: A lost commit that has landed is rolled forward
+  file: agent/move/Resolver.java
+  text: 'if (landed) {'
+  replacement: 'if (false) {'
+- name: gap-counted
+  rule: The transactions that may have missed it then fail
+  file: agent/move/Resolver.java
+  text: 'release(lost, landed)'
+  replacement: 'release(lost, false)'
+  test: agent ResolverTest#aLostCommitIsRolledForwardBeforeItsSlotIsReleased
+- name: orphan-decided
+  rule: A prepared orphan is committed only if it has landed
+  file: agent/move/Resolver.java
+  text: 'finish(each, hasLanded(each))'
+  replacement: 'finish(each, true)'
+- name: drain-same-run
+  rule: The empty slots of a restarted new store end no drain
+  file: agent/move/Resolver.java
+  text: 'now.epochs().isEmpty() || !now.admittedAt().equals(first.admittedAt())'
+  replacement: 'false'
+  test: agent ResolverTest#theEmptySlotsOfAnotherRunEndNoDrain
+- name: rollback-drain
+  rule: A rollback opens the old store only once no commit is in doubt
+  file: agent/move/Resolver.java
+  text: 'awaited.contains(each.seal().transaction())'
+  replacement: 'false'
+  test: simulator FoundSchedulesTest#aRollbackFirstGivesTheNewStoreTheCommitThatItHasLost
+- name: mark-drain
+  rule: No mark passes a sealed transaction
+  file: agent/move/LinkMarks.java
+  text: 'ends.resolver().drain(DRAIN_PATIENCE).isPresent()'
+  replacement: 'true'
+  test: simulator FoundSchedulesTest#noMarkPassesACommitThatARestartThenLoses
+- name: list-drain
+  rule: A list waits until the new store has committed what it shows
+  file: agent/move/LinkConfirmer.java
+  text: 'if (ahead.isPresent()) {'
+  replacement: 'if (false) {'
+  test: simulator FoundSchedulesTest#aListShowsNoWriteBeforeAReadByKeyWould
 
 # Gates
 - name: gate-detach
@@ -341,7 +395,7 @@
   file: postgres/shard/HandedDocuments.java
   text: 'array == null || FurtherRecords.wereWritten(row)'
   replacement: 'array == null'
-  test: stores/postgres HandedDocumentsTest#aWriteWhoseTriggerWritesAnotherRecordHandsOverNothing
+  test: stores/postgres HandedDocumentsTest#aWriteWhoseTriggerWritesAnotherRecordAtCommitHandsOverNothing
 - name: search-handed-only
   rule: They answer nobody but their writers
   file: agent/index/IndexCourier.java

@@ -137,7 +137,8 @@ public final class Statuses {
                 Freezes.waiting(state, held, work.waiting()),
                 new Advice(state, now).vet(next, work.delays()),
                 standing.unwrappedWriters(),
-                standing.notes(state),
+                Stream.concat(standing.notes(state).stream(), work.lostCommits().stream())
+                        .toList(),
                 null,
                 work.shadowReads(),
                 dataset.moving() ? migration.plan().whenDown() : null);

@@ -124,6 +124,22 @@ final class Work {
                 .anyMatch(heard -> heard.reach() == Progress.Reach.OLD_ONLY);
     }
 
+    /** Their records are whole, but their clients and listeners have not been told. */
+    Optional<String> lostCommits() {
+        List<String> links = dataset.shards().stream()
+                .filter(link -> ofMigration(link)
+                        .filter(heard -> heard.figures().lostCommits() > 0)
+                        .isPresent())
+                .map(dataset::nameOf)
+                .toList();
+        return links.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "the new store of " + ShardBlockers.names(links) + " has lost a commit that the old store had"
+                                + " taken. Its records have been copied from there, its client was told that the outcome is"
+                                + " unknown, and any NOTIFY of it was not sent");
+    }
+
     List<String> waiting() {
         return delays().stream().map(Blocker::toString).toList();
     }

@@ -5,6 +5,8 @@ import dev.switchback.agent.move.LinkSweep;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -56,7 +58,7 @@ public final class SimulatedAgent implements Agent {
         } catch (StoreException tomorrow) {
             // The next one starts afresh.
         } finally {
-            ends.both().forEach(end -> end.courier().retire());
+            ends.retire();
         }
     }
 
@@ -78,6 +80,16 @@ public final class SimulatedAgent implements Agent {
 
     @Override
     public CompletableFuture<DataReply> serve(SettleRequest request) {
+        return shards.serve(request);
+    }
+
+    @Override
+    public CompletableFuture<DataReply> serve(ListRequest request) {
+        return shards.serve(request);
+    }
+
+    @Override
+    public CompletableFuture<DataReply> serve(PortRequest request) {
         return shards.serve(request);
     }
 }

@@ -2,6 +2,8 @@ package dev.switchback.simulator;
 
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -26,4 +28,8 @@ public interface Agent {
     CompletableFuture<DataReply> serve(DataRequest request);
 
     CompletableFuture<DataReply> serve(SettleRequest request);
+
+    CompletableFuture<DataReply> serve(ListRequest request);
+
+    CompletableFuture<DataReply> serve(PortRequest request);
 }

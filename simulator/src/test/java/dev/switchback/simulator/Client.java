@@ -1,21 +1,21 @@
 package dev.switchback.simulator;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
-import dev.switchback.protocol.data.SettleRequest;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.simulator.stores.Items;
-import dev.switchback.simulator.stores.Server;
-import dev.switchback.stores.api.StoreException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sends one request at a time, as its router would, and has each reply checked. It never retries a write. */
@@ -24,8 +24,6 @@ final class Client {
     static final int SAME_SLICE = 32;
 
     static final List<Integer> KEYS = List.of(0, 1, 2, 3, 18, 19, 32, 33, 34, 35);
-
-    private static final int SETTLE_TRIES = 4;
 
     private final World world;
     private final Run run;
@@ -40,7 +38,9 @@ final class Client {
     void actAtRandom() {
         int key = run.pick(run.chance(0.5) ? KEYS : KEYS.subList(0, 2));
         int dice = run.random.nextInt(100);
-        if (dice < 40) {
+        if (dice < 4 && world.shape.move()) {
+            list(key);
+        } else if (dice < 40) {
             get(key);
         } else if (dice < 75) {
             put(List.of(key));
@@ -129,53 +129,57 @@ final class Client {
         }
     }
 
-    /** As the DataSource wrapper does: the transaction counts only once its ticket is settled. */
-    private void transact(int key, String value) {
+    /** The link of this record, in a move. It checks only the records that are there. */
+    void list(int key) {
+        DatasetRoutes routes = router.routes();
+        if (routes.slicing().target() == null) {
+            return;
+        }
+        SliceId slice = routes.slicing().sliceOf(Items.key(key));
+        List<Epoch> epochs = routes.shards().get(slice.shard()).routes().stream()
+                .map(Route::epoch)
+                .toList();
+        Map<Integer, Attempt> attempts =
+                KEYS.stream().collect(Collectors.toMap(each -> each, each -> attempt(each, false, null)));
+        ListRequest request =
+                new ListRequest(Items.DATASET, slice.shard(), epochs, null, KEYS.size(), routes.shapedAt());
+        if (hostFor(routes, slice).call(agent -> agent.serve(request)) instanceof DataReply.Served page) {
+            run.reached.add("list served");
+            for (RecordResult result : page.results()) {
+                int listed = Items.id(result.key());
+                run.timeline.noteOn(listed, "is listed as", result);
+                served(
+                        attempts.get(listed),
+                        epochs.get(routes.slicing().sliceOf(result.key()).bucket()),
+                        result);
+            }
+        }
+    }
+
+    /** Reads the record by SQL and, unless the value is null, writes it. */
+    void transact(int key, String value) {
         DatasetRoutes routes = router.routes();
         SliceId slice = routes.slicing().sliceOf(Items.key(key));
         Link link = routes.slicing().link(slice.shard());
-        boolean old = routes.layout(routes.routeOf(slice).authority())
+        LayoutId authority = routes.routeOf(slice).authority();
+        boolean old = routes.layout(authority)
                 .filter(layout -> layout.store().equals(Items.OLD_STORE))
                 .isPresent();
         List<Machine> store = world.store(old);
         Machine machine = store.get((old ? link.from() : link.to()) % store.size());
         Attempt attempt = attempt(key, value != null, value);
-        run.travel();
-        Server.Transaction transaction;
-        try {
-            transaction = machine.server.transact(old ? Items.OLD : Items.NEW, key, value);
-        } catch (StoreException refused) {
-            attempt.refuse();
-            return;
-        }
-        run.timeline.noteOn(key, "commits SQL on", machine.name, "that found", transaction.found(), "and wrote", value);
-        DataReply reply = transaction.ticket() == null
-                ? new DataReply.Served(List.of())
-                : settle(transaction, hostFor(routes, slice));
-        run.timeline.noteOn(key, "gets", reply);
-        if (reply instanceof DataReply.Failed(Problem problem)) {
-            run.reached.add("SQL " + problem.status() + " " + problem.code());
-            if (problem.status() < 500) {
+        SqlSession.Outcome outcome = new SqlSession(
+                        world, machine, authority, slice.shard(), () -> hostFor(routes, slice))
+                .transact(key, value);
+        run.timeline.noteOn(key, "gets", outcome);
+        switch (outcome) {
+            case SqlSession.Outcome.Done(String found) when value == null -> attempt.register.read(attempt.sent, found);
+            case SqlSession.Outcome.Done _ -> attempt.register.acknowledged(attempt.write);
+            case SqlSession.Outcome.Refused(String why) -> {
+                run.reached.add("SQL refused: " + why);
                 attempt.refuse();
             }
-        } else if (attempt.write == null) {
-            attempt.register.read(attempt.sent, transaction.found());
-        } else {
-            attempt.register.acknowledged(attempt.write);
-        }
-    }
-
-    private DataReply settle(Server.Transaction transaction, Host host) {
-        SqlTicket ticket = transaction.ticket();
-        SettleRequest request = new SettleRequest(
-                Items.DATASET, ticket.layout(), ticket.mark(), ticket.parts().getFirst(), transaction.id(), false);
-        for (int tries = 1; ; tries++) {
-            DataReply reply = host.call(agent -> agent.serve(request));
-            if (tries == SETTLE_TRIES
-                    || !(reply instanceof DataReply.Failed(Problem problem) && problem.status() == 503)) {
-                return reply;
-            }
-            run.sleep(10, 500);
+            case SqlSession.Outcome.Unknown(String why) -> run.reached.add("SQL unknown: " + why);
         }
     }
 

@@ -24,6 +24,7 @@ final class Faults {
         POWER_LOSS,
         LEADER_CHANGE,
         STALE_ROUTER,
+        LOST_HOLDER,
         SWEEP
     }
 
@@ -50,14 +51,15 @@ final class Faults {
                         "suspend", (_, _) -> strike(Kind.RESTORE, run.pick(world.hosts), run.pick(world.machines)));
             }
             Kind kind = run.pick(kinds);
-            if (run.chance(0.5)) {
+            if (kind == Kind.LOST_HOLDER) {
+                world.network.trap(
+                        "landSealed",
+                        (agent, machine) -> strike(run.chance(0.5) ? Kind.PAUSE : Kind.CRASH, hostOf(agent), machine));
+            } else if (run.chance(0.5)) {
                 strike(kind, run.pick(world.hosts), run.pick(world.machines));
             } else {
                 world.network.trap(run.pick(Network.STEPS), (agent, machine) -> {
-                    Host caller = world.hosts.stream()
-                            .filter(host -> host.name.equals(agent))
-                            .findAny()
-                            .orElseThrow();
+                    Host caller = hostOf(agent);
                     // A pause lets the others get ahead of the caller, whatever else then happens.
                     if (kind != Kind.PAUSE && run.chance(0.5)) {
                         strike(Kind.PAUSE, caller, machine);
@@ -67,6 +69,14 @@ final class Faults {
             }
             run.sleep(gapMillis / 10, gapMillis * 2);
         }
+    }
+
+    /** An SQL session's step has no agent. */
+    private Host hostOf(String caller) {
+        return world.hosts.stream()
+                .filter(host -> host.name.equals(caller))
+                .findAny()
+                .orElseGet(() -> run.pick(world.hosts));
     }
 
     private void strike(Kind kind, Host host, Machine machine) {
@@ -81,7 +91,7 @@ final class Faults {
             case PARTITION -> host.name + " from " + machine.name;
             case RESTART, RESTORE -> machine.name;
             case STALE_ROUTER -> router.name;
-            case POWER_LOSS, LEADER_CHANGE -> "";
+            case POWER_LOSS, LEADER_CHANGE, LOST_HOLDER -> "";
         };
         if (kind == Kind.RESTORE && !restore(machine)) {
             return;
@@ -104,6 +114,7 @@ final class Faults {
             case POWER_LOSS -> world.network.crashAtNextUnsyncedCommit();
             case LEADER_CHANGE -> world.control.loseLeaderUntil(run.nanosAfter(lasting.dividedBy(4)));
             case STALE_ROUTER -> router.freezeUntil(until);
+            case LOST_HOLDER -> throw new AssertionError("it strikes as a pause or a crash");
             case SWEEP -> {
                 if (world.mirroredMove() != null) {
                     host.sweep(

@@ -2,7 +2,12 @@ package dev.switchback.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -13,11 +18,12 @@ import dev.switchback.simulator.stores.Items;
 import dev.switchback.simulator.stores.MemoryStores;
 import dev.switchback.simulator.stores.Server;
 import dev.switchback.stores.api.Side;
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +49,7 @@ class FoundSchedulesTest {
         play(() -> {
             world.network.before("survey", () -> {
                 restore = old.backup();
-                writeUnsettled(true, LAST_KEY, null);
+                writeUnsettled(LAST_KEY, null);
             });
             world.network.trap("divide", (_, _) -> restore.run());
 
@@ -79,19 +85,122 @@ class FoundSchedulesTest {
     }
 
     @Test
-    void contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects() {
+    void contractEndsThoughARestoredOldStoreCannotTakeAWriteBack() {
         play(() -> {
             followAdviceUntil(MigrationStatus.Phase.WINDOW);
-            world.network.before("close", () -> {
-                writeUnsettled(false, LAST_KEY, Items.ONLY_NEW);
-                old.restart();
-                next.restart();
-            });
+            restore = old.backup();
+            old.widen();
+            loseCommit(Items.ONLY_NEW);
+            await(() -> Items.ONLY_NEW.equals(next.rows(Items.NEW).get(LAST_KEY)));
+            world.network.before("close", restore);
 
             followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
 
-            assertThat(run.reached).contains("land fails: " + StoreException.CANNOT_TAKE_BACK);
+            assertThat(run.reached).contains("log readmit");
             assertThat(next.rows(Items.NEW)).containsEntry(LAST_KEY, Items.ONLY_NEW);
+        });
+    }
+
+    @Test
+    void aRollbackFirstGivesTheNewStoreTheCommitThatItHasLost() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            world.network.before("close", () -> loseCommit("late"));
+            world.network.before("open", () -> assertThat(next.rows(Items.NEW)).containsEntry(LAST_KEY, "late"));
+
+            operator.give(new Command.Rollback(Items.MIGRATION, false, false, false, false, false));
+
+            awaitVerdict();
+            await(() -> operator.status().notes().toString().contains("has lost a commit"));
+        });
+    }
+
+    @Test
+    void noMarkPassesACommitThatARestartThenLoses() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            await(() -> !operator.status().busy());
+            holdAfterLanding("unmarked", () -> {
+                run.scheduler.sleep(Duration.ofSeconds(3));
+                next.restart();
+            });
+
+            await(() -> "unmarked".equals(next.rows(Items.NEW).get(LAST_KEY)));
+        });
+    }
+
+    @Test
+    void aListShowsNoWriteBeforeAReadByKeyWould() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            Client client = new Client(world, new Router(run, "router", world.control));
+            world.registers.get(LAST_KEY).write("held");
+
+            holdAfterLanding("held", () -> {
+                client.list(LAST_KEY);
+                assertThat(client.get(LAST_KEY)).isTrue();
+            });
+
+            assertThat(run.reached).doesNotContain("list served");
+            client.list(LAST_KEY);
+            assertThat(run.reached).contains("list served");
+        });
+    }
+
+    @Test
+    void theNewStoreAnswersNothingThatTheOldOneDoesNotVouchFor() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            Route route = world.orders().shards().getFirst().routes().getFirst();
+            List<DataReply> replies = new ArrayList<>();
+            world.network.before(
+                    "beginReadmit",
+                    () -> Stream.of(
+                                    new Operation(
+                                            Operation.Kind.GET, Items.key(LAST_KEY), route.epoch(), null, null, null),
+                                    new Operation(Operation.Kind.DELETE, Items.key(1), route.epoch(), null, null, null),
+                                    put(route, "fits"),
+                                    put(route, Items.ONLY_OLD))
+                            .forEach(operation -> replies.add(send(route, operation))));
+
+            old.restart();
+
+            await(() -> replies.size() == 4);
+            assertThat(replies)
+                    .extracting(reply -> reply instanceof DataReply.Failed failed
+                            ? failed.problem().code()
+                            : "")
+                    .containsOnly(Blocker.MIRROR_UNAVAILABLE);
+            assertThat(next.rows(Items.NEW)).isEqualTo(old.rows(Items.OLD));
+        });
+    }
+
+    @Test
+    void writesOfOneRecordShareACommitAndOnlyTheOneThatTheOldStoreRefusesFails() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            Route route = world.orders().shards().getFirst().routes().getFirst();
+            List<Integer> statuses = new ArrayList<>();
+            world.network.before("landSealed", () -> run.scheduler.sleep(Duration.ofMillis(100)));
+            for (int i = 0; i < 24; i++) {
+                Operation put = put(route, (i == 12 ? Items.ONLY_NEW : "v") + i);
+                run.start("client", () -> {
+                    DataReply reply = send(route, put);
+                    statuses.add(
+                            reply instanceof DataReply.Failed failed
+                                    ? failed.problem().status()
+                                    : 200);
+                });
+            }
+
+            await(() -> statuses.size() == 24);
+
+            assertThat(statuses).containsOnly(200, 422).containsOnlyOnce(422);
+            assertThat(run.timeline.lines())
+                    .filteredOn(line -> line.contains(": commit "))
+                    .hasSizeBetween(1, 8);
+            assertThat(old.versionOf(LAST_KEY).counter()).isEqualTo(23);
+            assertThat(next.rows(Items.NEW)).isEqualTo(old.rows(Items.OLD));
         });
     }
 
@@ -99,7 +208,7 @@ class FoundSchedulesTest {
     void aHandoffCarriesOverAWriteThatCommitsJustBeforeTheClose() {
         play(() -> {
             followAdviceUntil(MigrationStatus.Phase.VERIFIED);
-            world.network.before("close", () -> writeUnsettled(true, LAST_KEY, "late"));
+            world.network.before("close", () -> writeUnsettled(LAST_KEY, "late"));
 
             followAdviceUntil(MigrationStatus.Phase.WINDOW);
 
@@ -171,10 +280,33 @@ class FoundSchedulesTest {
         run.scheduler.sleep(Items.WINDOW);
     }
 
-    /** A null value is a delete. */
-    private void writeUnsettled(boolean inOld, int key, String value) {
+    private static Operation put(Route route, String value) {
+        return new Operation(
+                Operation.Kind.PUT, Items.key(LAST_KEY), route.epoch(), Items.record(LAST_KEY, value), null, null);
+    }
+
+    private DataReply send(Route route, Operation operation) {
+        DataRequest request = new DataRequest(Items.DATASET, 0, List.of(operation), route.authority());
+        return world.hosts.getFirst().call(agent -> agent.serve(request));
+    }
+
+    private void loseCommit(String value) {
+        holdAfterLanding(value, () -> {});
+    }
+
+    /** Its holder does this between the landing and the commit, and then dies. */
+    private void holdAfterLanding(String value, Runnable meanwhile) {
+        next.transact(new Server.Work(0, Items.NEW, LAST_KEY, value, false), held -> {
+            Side ofOld = world.stores.driver().openSide(world.orders(), 0, true);
+            assertThat(ofOld.decisions().land(held.sealed())).isEqualTo(Verdict.Yes.CONFIRMED);
+            meanwhile.run();
+        });
+    }
+
+    /** In the old store. A null value is a delete. */
+    private void writeUnsettled(int key, String value) {
         DatasetOrders orders = world.orders();
-        Side side = world.stores.driver().openSide(orders, 0, inOld);
+        Side side = world.stores.driver().openSide(orders, 0, true);
         Operation write = new Operation(
                 value == null ? Operation.Kind.DELETE : Operation.Kind.PUT,
                 Items.key(key),
@@ -183,8 +315,7 @@ class FoundSchedulesTest {
                 null,
                 null);
         side.shard().authority().write(List.of(write), Duration.ZERO);
-        assertThat((inOld ? old.rows(Items.OLD) : next.rows(Items.NEW)).get(key))
-                .isEqualTo(value);
+        assertThat(old.rows(Items.OLD).get(key)).isEqualTo(value);
     }
 
     private void followAdviceUntil(MigrationStatus.Phase phase) throws InterruptedException {

@@ -120,6 +120,7 @@ final class Host {
     private void report(Node own, Agent reporter) throws InterruptedException {
         while (true) {
             AgentReport report = reporter.nextReport();
+            network.noteReport(own, report);
             if (run.isPast(muteUntilNanos)) {
                 run.start(name, () -> {
                     run.travel();

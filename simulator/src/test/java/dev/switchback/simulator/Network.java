@@ -1,12 +1,20 @@
 package dev.switchback.simulator;
 
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Sealed;
+import dev.switchback.protocol.data.Verdict;
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.simulator.fibers.Node;
+import dev.switchback.simulator.fibers.Scheduler;
 import dev.switchback.simulator.stores.Calls;
 import dev.switchback.simulator.stores.Items;
+import dev.switchback.simulator.stores.Stores;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Method;
@@ -18,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Stands between agents and stores. A call takes time each way, and may be cut off, lose its reply or arrive very late. */
 final class Network {
@@ -45,8 +55,16 @@ final class Network {
             "clear",
             "landOwn",
             "clearOwn",
-            "undo",
-            "whyUndone",
+            "landSealed",
+            "decide",
+            "commit",
+            "rollBack",
+            "lookAtSeals",
+            "rollForward",
+            "release",
+            "finish",
+            "setMark",
+            "list",
             "look",
             "copyOut",
             "copyIn",
@@ -62,12 +80,16 @@ final class Network {
     private static final Set<String> UNSYNCED = Set.of("clear", "clearOwn", "copyIn", "noteVerified");
 
     private static final Set<String> POLLS =
-            Set.of("look", "holdsTransactions", "read", "probe", "mirrorEpochs", "unfinished", "build");
+            Set.of("look", "lookAtSeals", "holdsTransactions", "read", "probe", "mirrorEpochs", "unfinished", "build");
 
     /** The place of each chunk's size among the arguments. The dataset is tiny, so its chunks must be too. */
     private static final Map<String, Integer> SIZES = Map.of("copy", 0, "verify", 0, "copyOut", 1, "digest", 2);
 
     private static final int CHUNK_RECORDS = 3;
+
+    private static final String LATE = "'";
+
+    final Holders holders;
 
     private final Run run;
     private final StoreDriver stores;
@@ -75,12 +97,14 @@ final class Network {
     private final Map<String, Double> slowness = new HashMap<>();
     private final Map<String, BiConsumer<String, Machine>> traps = new HashMap<>();
     private final Map<String, Runnable> preludes = new HashMap<>();
+    private final Map<Node, Machine> unseen = new HashMap<>();
     private final double lossRate;
     private boolean crashAtUnsynced;
 
-    Network(Run run, StoreDriver stores, Function<String, Machine> machines) {
+    Network(Run run, Stores stores, Function<String, Machine> machines) {
         this.run = run;
-        this.stores = stores;
+        this.stores = stores.driver();
+        this.holders = new Holders(run, stores.isSerial());
         this.machines = machines;
         lossRate = run.pick(List.of(0.0, 0.002, 0.02));
         for (int slow = run.random.nextInt(6); slow > 0; slow--) {
@@ -103,6 +127,15 @@ final class Network {
         preludes.put(step, prelude);
     }
 
+    /** An agent whose look was lost reports an outage until its next one has ended, which slow calls can make last for long. */
+    void noteReport(Node agent, AgentReport report) {
+        if (report.shards().stream().allMatch(shard -> shard.facts() != null || shard.oldBoot() != null)) {
+            unseen.remove(agent);
+        } else if (unseen.containsKey(agent)) {
+            unseen.get(agent).loseLook();
+        }
+    }
+
     void crashAtNextUnsyncedCommit() {
         crashAtUnsynced = true;
     }
@@ -112,8 +145,40 @@ final class Network {
         return Calls.intercept(StoreDriver.class, (method, arguments) -> switch (method.getName()) {
             case "watch" -> List.of();
             case "mayConnectTo" -> true;
-            default -> remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments));
+            default -> open(agent, method, arguments);
         });
+    }
+
+    /** For a holder on this node, whose calls to the server take time, and may be lost before or after they take effect. */
+    Committer holding(String kind, String node, Machine machine, Committer holder) {
+        return holders.watch(kind, machine, (step, call) -> end(node, machine, step, call), held -> {
+            if (Scheduler.node().name().endsWith(LATE)) {
+                throw lost(machine, "write");
+            }
+            travel("write");
+            loseReplyByChance(machine, "write");
+            holder.commit(held);
+        });
+    }
+
+    private void end(String node, Machine machine, String step, Runnable call) {
+        travel(step);
+        if (!machine.isReachableBy(node) || (!run.calm && run.chance(lossRate))) {
+            throw lost(machine, step);
+        }
+        takeEffect(node, machine, step, new Object[0], () -> {
+            call.run();
+            return null;
+        });
+        loseReplyByChance(machine, step);
+    }
+
+    private Object open(String agent, Method opening, Object[] arguments) {
+        Machine machine = machineOf(opening, arguments);
+        Object[] given = Stream.of(arguments)
+                .map(each -> each instanceof Committer holder ? holding("routed", agent, machine, holder) : each)
+                .toArray();
+        return remote(agent, machine, opening, Calls.invoke(stores, opening, given));
     }
 
     private Machine machineOf(Method opening, Object[] arguments) {
@@ -121,9 +186,9 @@ final class Network {
         int shard = (int) arguments[1];
         StoreSpec store =
                 opening.getName().equals("openRemnant") ? dataset.leftovers().store() : dataset.store();
-        if (opening.getName().equals("openSide")) {
+        if (opening.getReturnType() == Side.class) {
             Link link = dataset.slicing().link(shard);
-            boolean old = (boolean) arguments[2];
+            boolean old = arguments[2].equals(true);
             store = old ? store : dataset.migration().move().store();
             shard = old ? link.from() : link.to();
         }
@@ -139,7 +204,7 @@ final class Network {
     }
 
     private Object call(String agent, Machine machine, Object target, Method method, Object[] arguments) {
-        String step = method.getName();
+        String step = stepOf(method);
         if (SIZES.containsKey(step)) {
             arguments[SIZES.get(step)] = Math.min((int) arguments[SIZES.get(step)], CHUNK_RECORDS);
         }
@@ -149,7 +214,7 @@ final class Network {
             throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "no connection", null);
         }
         if (!run.calm && run.chance(lossRate)) {
-            run.start(agent + "'", () -> {
+            run.start(agent + LATE, () -> {
                 run.sleep(1, 8_000);
                 deliverLate(agent, machine, target, method, arguments);
             });
@@ -182,11 +247,29 @@ final class Network {
     }
 
     private Object deliver(String agent, Machine machine, Object target, Method method, Object[] arguments) {
-        String step = method.getName();
+        return takeEffect(agent, machine, stepOf(method), arguments, () -> Calls.invoke(target, method, arguments));
+    }
+
+    private static String stepOf(Method method) {
+        return switch (method.getDeclaringClass().getSimpleName() + "." + method.getName()) {
+            case "Decisions.land" -> "landSealed";
+            case "Seals.look" -> "lookAtSeals";
+            case "Authority.listOfLink" -> "list";
+            default -> method.getName();
+        };
+    }
+
+    private Object takeEffect(String agent, Machine machine, String step, Object[] arguments, Supplier<Object> call) {
         Optional.ofNullable(preludes.remove(step)).ifPresent(Runnable::run);
+        if (!step.equals("commit") && !step.equals("rollBack")) {
+            holders.awaitTurn(machine);
+        }
         Runnable crash = crashAtUnsynced && !run.calm && UNSYNCED.contains(step) ? machine.server.backup() : null;
         try {
-            Object result = Calls.invoke(target, method, arguments);
+            Object result = call.get();
+            if (result instanceof Verdict.Yes && arguments[0] instanceof Sealed sealed) {
+                holders.noteLanded(sealed.seal());
+            }
             record(machine, step, arguments, result);
             return result;
         } catch (StoreException e) {
@@ -211,7 +294,9 @@ final class Network {
                 + switch (result) {
                     case StoreException e -> " fails: " + e.code();
                     case Boolean done when !done -> " comes too late";
-                    case Optional<?> answer when answer.isPresent() && step.equals("land") -> " is rejected";
+                    case Verdict.Yes _ -> ": yes";
+                    case Verdict.No no -> ": " + no.cause();
+                    case Verdict.NotLanded _ -> ": not landed";
                     case null, default -> "";
                 });
         int key = arguments.length > 0
@@ -232,9 +317,10 @@ final class Network {
         run.scheduler.sleep(slow ? run.millis(10, 5_000) : run.millis(0.1, 2));
     }
 
-    private static StoreException lost(Machine machine, String step) {
+    private StoreException lost(Machine machine, String step) {
         if (step.equals("look")) {
             machine.loseLook();
+            unseen.put(Scheduler.node(), machine);
         }
         return new StoreException(StoreException.Kind.LOST, "outcome_unknown", "the connection broke", null);
     }

@@ -38,7 +38,6 @@ final class Operator {
     private boolean verifiedSince;
     private boolean approved;
     private boolean contracted;
-    private boolean widened;
     private int restoresBeforeContract;
 
     Operator(World world) {
@@ -81,24 +80,6 @@ final class Operator {
         return !isHonest() && needsStatement(status());
     }
 
-    /**
-     * The manual's way on from {@code cannot take back record}, at most once in a run. False unless the wait is real: an
-     * old disk has come back, and the new store has a value that it cannot hold.
-     */
-    boolean mendWhatARestoredStoreRejects() {
-        if (widened
-                || isHonest()
-                || !String.valueOf(status().waiting()).contains("cannot take back")
-                || world.rows(Items.NEW).values().stream().noneMatch(value -> value.startsWith(Items.ONLY_NEW))) {
-            return false;
-        }
-        widened = true;
-        run.reached.add("operator widens the old table");
-        run.timeline.note("the operator widens the old table");
-        world.store(true).forEach(machine -> machine.server.widen());
-        return true;
-    }
-
     /** Mostly what status advises, so that runs get far. Contract ends a run's migration, so it is put off. */
     void actAtRandom() throws InterruptedException {
         int dice = run.random.nextInt(100);
@@ -136,9 +117,6 @@ final class Operator {
         }
         if (needsStatement(status)) {
             return VOUCH;
-        }
-        if (widened && String.valueOf(status.blockers()).contains("run amend")) {
-            return new Command.Amend(NAME, start().plan());
         }
         return switch (String.valueOf(status.next()).replace("switchback ", "").replace(" " + NAME, "")) {
             case "start FILE" -> start();

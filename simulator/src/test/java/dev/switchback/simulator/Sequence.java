@@ -82,7 +82,7 @@ final class Sequence {
             String value = world.nextValue();
             Register.Write write = world.registers.get(key).write(value);
             try {
-                machine.server.transact(machine.isOld ? Items.OLD : Items.NEW, key, value);
+                world.leaveInFlight(machine, key, value, run.chance(0.5));
             } catch (StoreException refused) {
                 world.registers.get(key).refused(write);
             }

@@ -17,12 +17,14 @@ import picocli.CommandLine.Option;
 public final class Simulate implements Callable<Integer> {
     enum Kind {
         MEMORY,
+        SERIAL,
         POSTGRES,
         TWINS;
 
         Stores open() {
             return switch (this) {
                 case MEMORY -> new MemoryStores();
+                case SERIAL -> MemoryStores.serial();
                 case POSTGRES -> new PostgresStores();
                 case TWINS -> new Twins();
             };
@@ -37,7 +39,9 @@ public final class Simulate implements Callable<Integer> {
 
     @Option(
             names = "--stores",
-            description = "memory (the default), postgres, or twins: both, with every answer compared.")
+            description =
+                    "memory (the default), postgres, serial (in memory, with the schedule that postgres would have),"
+                            + " or twins (those two, with every answer compared).")
     Kind stores = Kind.MEMORY;
 
     @Option(

@@ -175,9 +175,7 @@ final class Simulation {
     private boolean eventually(String what, BooleanSupplier attempt) {
         long deadline = run.nanosAfter(TO_RECOVER);
         while (!attempt.getAsBoolean()) {
-            if (run.scheduler.nanos() > deadline && operator.mendWhatARestoredStoreRejects()) {
-                deadline = run.nanosAfter(TO_RECOVER);
-            } else if (run.scheduler.nanos() > deadline) {
+            if (run.scheduler.nanos() > deadline) {
                 Optional<String> limit = knownLimit();
                 Violation.unless(limit.isPresent(), "progress", "still waiting for " + what + ": " + operator.status());
                 run.reached.add("held for " + limit.orElseThrow());

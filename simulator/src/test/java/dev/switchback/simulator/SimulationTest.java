@@ -38,11 +38,20 @@ class SimulationTest {
             "call arrives after its caller gave up",
             "packToReconcile",
             "voidVerdict",
-            "land is rejected",
+            "landSealed: MISFIT",
+            "landSealed fails: shard_not_ready",
             "land fails: shard_not_ready",
-            "undo",
-            "whyUndone",
-            "clear comes too late",
+            "decide: yes",
+            "decide: not landed",
+            "rollForward",
+            "release",
+            "finish",
+            "routed holder killed between landing and commit",
+            "routed holder paused between landing and commit",
+            "SQL holder killed between landing and commit",
+            "SQL holder paused between landing and commit",
+            "SQL holder asks another agent",
+            "list served",
             "copyIn comes too late",
             "copyIn fails: shard_not_ready",
             "noteVerified comes too late",
@@ -52,8 +61,8 @@ class SimulationTest {
             "reply 503 read_again",
             "reply 503 mirror_unavailable",
             "reply 504 outcome_unknown",
-            "SQL 409 stale_read",
-            "SQL 422 misfit",
+            "SQL refused: stale_read",
+            "SQL refused: MISFIT",
             "log agent_silent",
             "log cutover_declined",
             "log suspend",
@@ -124,7 +133,7 @@ class SimulationTest {
         long seed = LongStream.rangeClosed(1, SEQUENCES)
                 .filter(each -> {
                     Set<String> reached =
-                            Simulation.ofSequence(each, new MemoryStores()).reached();
+                            Simulation.ofSequence(each, MemoryStores.serial()).reached();
                     return reached.containsAll(IN_A_SEQUENCE) && !reached.contains("log amend");
                 })
                 .findFirst()
@@ -151,7 +160,8 @@ class SimulationTest {
 
     @Test
     void theStoresInMemoryAnswerAsPostgresDoesInAMove() {
-        List<String> wanted = List.of("undo", "packToReconcile", "log detached", "log contracted");
+        List<String> wanted =
+                List.of("landSealed: MISFIT", "rollForward", "packToReconcile", "log detached", "log contracted");
 
         assertThat(passing(Simulation.of(firstSeedThat(reached -> reached.containsAll(wanted)), new Twins()))
                         .reached())
@@ -170,7 +180,7 @@ class SimulationTest {
     private static long firstSeedThat(Predicate<Set<String>> takes) {
         return LongStream.rangeClosed(1, QUICK_SET)
                 .filter(seed ->
-                        takes.test(Simulation.of(seed, new MemoryStores()).reached()))
+                        takes.test(Simulation.of(seed, MemoryStores.serial()).reached()))
                 .findFirst()
                 .orElseThrow();
     }

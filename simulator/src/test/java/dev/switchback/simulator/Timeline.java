@@ -5,6 +5,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.simulator.fibers.Scheduler;
 import dev.switchback.stores.api.Answers;
@@ -86,7 +87,7 @@ final class Timeline {
                         + (standing.reconciling() ? ", reconciling" : "");
             case Parcel parcel -> parcel.size() + " records";
             case Outbox.Taken taken -> brief(taken.parcel()) + " at " + brief(taken.epochs());
-            case Outbox.Rejection rejection -> "rejection of " + brief(rejection.held());
+            case Sealed sealed -> "transaction " + sealed.seal().transaction();
             case Ranges.Range range -> "(" + brief(range.from()) + ", " + brief(range.upto()) + "]";
             case Ranges.Chunk chunk -> brief(chunk.parcel());
             case Ranges.Digest digest -> digest.size() + " records";

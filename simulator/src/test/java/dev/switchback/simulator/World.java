@@ -14,8 +14,10 @@ import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.simulator.stores.Items;
+import dev.switchback.simulator.stores.Server;
 import dev.switchback.simulator.stores.Stores;
 import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,7 +94,7 @@ final class World {
         control = new Control(run, this::noteSuspensions);
         network = new Network(
                 run,
-                stores.driver(),
+                stores,
                 url -> machines.stream()
                         .filter(machine -> machine.server.url().equals(url))
                         .findAny()
@@ -218,6 +220,33 @@ final class World {
 
     DatasetOrders orders() {
         return Views.orders(control.state()).datasets().getFirst();
+    }
+
+    /**
+     * Writes by SQL, and goes away. In the old store nobody settles it. In the new one nobody commits it, though it may have landed.
+     * It fails with a {@code StoreException} if it can have no effect.
+     */
+    void leaveInFlight(Machine machine, int key, String value, boolean lands) {
+        network.holders.awaitTurn(machine);
+        int link = control.dataset().slicing().sliceOf(Items.key(key)).shard();
+        String table = machine.isOld ? Items.OLD : Items.NEW;
+        boolean prepares = !stores.isSerial() && run.chance(0.5);
+        try {
+            machine.server.transact(
+                    new Server.Work(store(machine.isOld).indexOf(machine), table, key, value, prepares), held -> {
+                        if (lands) {
+                            stores.driver()
+                                    .openSide(orders(), link, true)
+                                    .decisions()
+                                    .land(held.sealed());
+                        }
+                        throw new StoreException(StoreException.Kind.LOST, "outcome_unknown", "it has gone", null);
+                    });
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.LOST) {
+                throw e;
+            }
+        }
     }
 
     /** P1, for a version that a client has just been shown. */

@@ -29,11 +29,6 @@ public record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements C
 
     /** A record that is written hundreds of times a second could not wait for the index between one write and the next. */
     @Override
-    public boolean mayUndo() {
-        return false;
-    }
-
-    @Override
     public List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers) {
         List<CompletableFuture<DataReply>> replies = IntStream.range(0, group.size())
                 .mapToObj(i -> CompletableFuture.completedFuture(

@@ -5,8 +5,9 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.data.Verdict;
+import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
-import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -31,8 +32,8 @@ public final class Commit {
     private static final String SERIALIZATION_FAILURE = "40001";
 
     private final String oldName;
-    private final Side old;
-    private final Side next;
+    private final Decisions decisions;
+    private final Seals seals;
     private final Rounds<List<Epoch>> vouches;
     private final Runnable onUse;
     private volatile @Nullable Failure failure;
@@ -40,12 +41,12 @@ public final class Commit {
     private record Failure(String why, long atNanos) {}
 
     /** @param onUse is told that clients have come to the new store, and must not block */
-    Commit(String oldName, Side old, Side next, Runnable onUse, Executor threads) {
+    Commit(String oldName, Decisions decisions, Fences oldFences, Seals seals, Runnable onUse, Executor threads) {
         this.oldName = oldName;
-        this.old = old;
-        this.next = next;
+        this.decisions = decisions;
+        this.seals = seals;
         this.onUse = onUse;
-        this.vouches = new Rounds<>(oldName, threads, round -> round.answer(mirrorEpochsOf(old.fences())));
+        this.vouches = new Rounds<>(oldName, threads, round -> round.answer(mirrorEpochsOf(oldFences)));
     }
 
     /** The commit point. It blocks, and never fails. A transaction comes here once: a second landing would be refused though the first stands. */
@@ -53,7 +54,7 @@ public final class Commit {
         onUse.run();
         Verdict verdict;
         try {
-            verdict = old.decisions().land(transaction);
+            verdict = decisions.land(transaction);
         } catch (StoreException e) {
             verdict = e.kind() == StoreException.Kind.LOST ? decide(transaction.seal()) : refusal(e);
         }
@@ -65,7 +66,7 @@ public final class Commit {
     public Verdict decide(Seal seal) {
         onUse.run();
         try {
-            return old.decisions().decide(seal);
+            return decisions.decide(seal);
         } catch (StoreException e) {
             return new Verdict.Unknown(e.about(oldName).getMessage());
         }
@@ -86,7 +87,7 @@ public final class Commit {
 
     /** What a holder shows the new store at each seal. It blocks, and may fail with a {@link StoreException}. */
     public String pass() {
-        return next.seals().pass();
+        return seals.pass();
     }
 
     /** What a {@link #vouch} goes by. Empty if the old store is silent, or waits for its readmit. */

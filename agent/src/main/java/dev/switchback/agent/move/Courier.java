@@ -3,6 +3,7 @@ package dev.switchback.agent.move;
 import dev.switchback.agent.traffic.Compaction;
 import dev.switchback.agent.traffic.Outage;
 import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
@@ -19,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries one store's outbox to the other, in rounds. Whoever waits is answered by a round that began after they came,
+ * Carries the old store's outbox to the new one, in rounds. Whoever waits is answered by a round that began after they came,
  * so all of a link's writers share one trip and one commit at the mirror. Where each has brought its own parcel, the round
  * takes nothing.
  */
@@ -27,7 +28,7 @@ public final class Courier {
 
     /** The answer of a round that has landed own parcels, and so has not looked at the sender. */
     static final Outbox.Taken NOTHING_TAKEN =
-            new Outbox.Taken(Epoch.NONE, false, false, List.of(), -1, false, new Parcel(0, List.of()));
+            new Outbox.Taken(Epoch.NONE, false, false, List.of(), false, new Parcel(0, List.of()));
 
     /** Up to so many records are cheaper one by one than as a set. */
     private static final int FEW = 8;
@@ -41,21 +42,14 @@ public final class Courier {
     private final Rounds<Boolean> glances;
     private final Landed landed = new Landed();
     private final Compaction compaction;
-    private final boolean mayBeUndone;
     private volatile boolean backlog;
     private volatile long takeDueNanos = System.nanoTime();
-    private volatile @Nullable String notUndone;
     private volatile @Nullable Suspension suspension;
 
     /** @param fence records it in the sender, and says whether that has it */
     private record Suspension(Epoch epoch, BooleanSupplier fence) {}
 
-    /**
-     * Where the receiver may reject records, {@code mayBeUndone} has nobody answered until the entries are cleared. An
-     * entry that is still there was then never acknowledged, which lets a readmit undo it.
-     */
-    Courier(Outbox sender, Outbox receiver, String receiverName, boolean mayBeUndone, Executor threads) {
-        this.mayBeUndone = mayBeUndone;
+    Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads) {
         this.sender = sender;
         this.receiver = receiver;
         this.compaction = new Compaction(sender::compact);
@@ -63,7 +57,7 @@ public final class Courier {
         this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
     }
 
-    /** Completes once the mirror has all that is in the outbox now, or that has been undone. It fails only by timing out. */
+    /** Completes once the mirror has all that is in the outbox now. It fails only by timing out. */
     CompletableFuture<Outbox.Taken> settle(Duration patience) {
         return rounds.next(patience);
     }
@@ -73,12 +67,12 @@ public final class Courier {
         return rounds.next(keys, own, patience);
     }
 
-    /** Settles what nobody waits for: unwrapped SQL at once, which only the old store takes, and the rest now and then. */
+    /** Settles what nobody waits for: unwrapped SQL at once, and the rest now and then. */
     CompletableFuture<?> tend(Duration patience) {
         if (System.nanoTime() - takeDueNanos >= 0) {
             return settle(patience);
         }
-        return (mayBeUndone ? CompletableFuture.completedFuture(false) : glances.next(patience))
+        return glances.next(patience)
                 .thenCompose(found -> found ? settle(patience) : CompletableFuture.completedFuture(NOTHING_TAKEN));
     }
 
@@ -94,11 +88,7 @@ public final class Courier {
 
     /** Why the mirror is not taking records, if it is not. */
     Optional<String> trouble() {
-        return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
-    }
-
-    boolean cannotUndo() {
-        return notUndone != null;
+        return rounds.trouble();
     }
 
     Outage outage() {
@@ -135,7 +125,8 @@ public final class Courier {
         // A few are sent again sooner than clients wait for one more call.
         Map<List<String>, Version> uncleared = landed.removeAll();
         if (uncleared.size() > (round.keys().isEmpty() ? 0 : FEW)) {
-            clearOwn(uncleared);
+            compaction.noteCleared(uncleared.size());
+            sender.clearOwn(uncleared);
         }
         List<List<String>> first = backlog ? round.keys() : List.of();
         // Read before the take: valid fences that are below its epoch are then those of the run that it names.
@@ -150,34 +141,22 @@ public final class Courier {
         backlog = taken.more();
         Parcel parcel = taken.parcel();
         if (parcel.size() > 0) {
-            Optional<Outbox.Rejection> rejection;
-            try {
-                rejection = round.deliver(() -> receiver.land(parcel));
-            } catch (StoreException e) {
-                if (!mayBeUndone || !e.code().equals(StoreException.OTHER_MOVE_BEHIND)) {
-                    throw e;
-                }
-                // Another dataset's outage must not stop this link. The next round has the mark that tells the writers.
-                sender.noteUnconfirmed(parcel);
-                sender.clear(parcel);
-                compaction.noteCleared(parcel.size());
-                return;
-            }
-            if (rejection.isPresent()) {
-                undo(parcel, rejection.get());
-                return;
-            }
+            round.deliver(() -> {
+                receiver.land(parcel);
+                return new Done();
+            });
         }
-        notUndone = null;
-        if (!first.isEmpty() && !mayBeUndone) {
+        if (!first.isEmpty()) {
             round.answerForKeys(taken, taken.firstCovered());
         }
-        if (!taken.more() && !mayBeUndone) {
+        if (!taken.more()) {
             round.answerEarly(taken);
         }
-        boolean gone = parcel.size() == 0 || sender.clear(parcel);
+        if (parcel.size() > 0) {
+            sender.clear(parcel);
+        }
         compaction.noteCleared(parcel.size());
-        if (!taken.more() && gone) {
+        if (!taken.more()) {
             takeDueNanos = System.nanoTime() + BETWEEN_TAKES.toNanos();
             round.answer(taken);
         }
@@ -197,26 +176,7 @@ public final class Courier {
                 || !round.deliver(() -> receiver.landOwn(own))) {
             return false;
         }
-        if (mayBeUndone) {
-            return clearOwn(Landed.versionsOf(own));
-        }
         landed.add(own);
         return true;
-    }
-
-    private boolean clearOwn(Map<List<String>, Version> versions) {
-        compaction.noteCleared(versions.size());
-        return sender.clearOwn(versions);
-    }
-
-    private void undo(Parcel sent, Outbox.Rejection rejection) {
-        try {
-            sender.undo(sent, rejection);
-        } catch (StoreException e) {
-            if (e.kind() == StoreException.Kind.REJECTED) {
-                notUndone = "the old store has rejected a write that cannot be undone: " + e.getMessage();
-            }
-            throw e;
-        }
     }
 }

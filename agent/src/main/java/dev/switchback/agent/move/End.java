@@ -13,9 +13,8 @@ import dev.switchback.stores.api.StoreException;
  * One end of a link, as this agent holds it.
  *
  * @param name of its shard
- * @param courier carries this end's outbox to the other
  */
-public record End(String name, LayoutId layout, Side side, Fences fences, Ranges ranges, Courier courier) {
+public record End(String name, LayoutId layout, Side side, Fences fences, Ranges ranges) {
 
     /** Its fences, once it has been given the move's structures if it lacked them. */
     Standing installed(DatasetOrders orders, LockAttempt attempt) {

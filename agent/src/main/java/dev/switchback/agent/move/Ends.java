@@ -2,21 +2,33 @@ package dev.switchback.agent.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Link;
+import dev.switchback.stores.api.Decisions;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Both ends of one link. */
-public record Ends(int link, End old, End next, Commit commit, Resolver resolver) {
+/**
+ * Both ends of one link, and the ways between them.
+ *
+ * @param courier carries the old store's writes to the new one
+ * @param commit takes the new store's writes to the old one
+ */
+public record Ends(int link, End old, End next, Courier courier, Commit commit, Resolver resolver) {
+
+    /** Longer than the new store lets a paused holder keep its transaction. */
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
     public static Ends open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
@@ -24,27 +36,24 @@ public record Ends(int link, End old, End next, Commit commit, Resolver resolver
         String oldName = orders.store().shardName(shards.from());
         String newName = Objects.requireNonNull(migration.move()).store().shardName(shards.to());
         Side old = driver.openSide(orders, link, true);
-        Side next = driver.openSide(orders, link, false);
-        Resolver resolver = new Resolver(oldName, old, next);
-        Commit commit = new Commit(oldName, old, next, resolver::keepRunning, threads);
+        Decisions decisions = old.decisions();
+        Seals seals = driver.openSide(orders, link, false).seals();
+        Resolver resolver = new Resolver(oldName, decisions, seals);
+        Commit commit = new Commit(oldName, decisions, old.fences(), seals, resolver::keepRunning, threads);
+        Side next = driver.openNewSide(orders, link, new RoutedHolder(commit));
         return new Ends(
                 link,
-                new End(
-                        oldName,
-                        orders.layout().id(),
-                        old,
-                        old.fences(),
-                        old.ranges(),
-                        new Courier(old.outbox(), next.outbox(), newName, false, threads)),
-                new End(
-                        newName,
-                        migration.layout().id(),
-                        next,
-                        next.fences(),
-                        next.ranges(),
-                        new Courier(next.outbox(), old.outbox(), oldName, true, threads)),
+                new End(oldName, orders.layout().id(), old, old.fences(), old.ranges()),
+                new End(newName, migration.layout().id(), next, next.fences(), next.ranges()),
+                new Courier(old.outbox(), next.outbox(), newName, threads),
                 commit,
                 resolver);
+    }
+
+    /** It goes on only for those who are waiting. */
+    public void retire() {
+        courier.retire();
+        resolver.retire();
     }
 
     public List<End> both() {
@@ -55,16 +64,41 @@ public record Ends(int link, End old, End next, Commit commit, Resolver resolver
         return end.equals(old) ? next : old;
     }
 
+    /** Returns once the other store has all that this one has written so far, and this one too. Gives this one's epochs at that moment. */
+    List<Epoch> drain(End end) throws InterruptedException {
+        return end.equals(old)
+                ? courier.drain().epochs()
+                : resolver.drain(DRAIN_PATIENCE)
+                        .orElseThrow(() -> StoreException.notReady(next.name() + " has a commit that does not end"))
+                        .epochs();
+    }
+
     /** Carries over all that either store has committed so far. */
     void settle() {
         try {
             for (End end : both()) {
-                end.courier().drain();
+                drain(end);
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
             throw new StoreException(
                     StoreException.Kind.NOT_READY, "shard_not_ready", "the agent is stopping", stopped);
+        }
+    }
+
+    /** The reply to a request at a stale epoch. It never fails: the other writes of the group have committed, and must be answered. */
+    DataReply stale(boolean detached) {
+        try {
+            Standing ofOld = old.fences().read().orElse(null);
+            if (ofOld == null) {
+                return DataReply.failed(503, "stale_epoch", "the epoch is stale");
+            }
+            boolean askNew = !detached && !ofOld.fences().stream().allMatch(Standing.Fence::authority);
+            return new DataReply.Stale(
+                    routes(ofOld, askNew ? next.fences().read().orElse(null) : null));
+        } catch (StoreException e) {
+            return DataReply.failed(
+                    503, "stale_epoch", "the epoch is stale, and the routes could not be read: " + e.getMessage());
         }
     }
 

@@ -12,15 +12,8 @@ final class Landed {
 
     private Map<List<String>, Version> versions = new LinkedHashMap<>();
 
-    /** The last version of each key. */
-    static Map<List<String>, Version> versionsOf(List<OwnParcel> parcels) {
-        Map<List<String>, Version> last = new LinkedHashMap<>();
-        parcels.forEach(own -> last.put(own.key(), own.version()));
-        return last;
-    }
-
     synchronized void add(List<OwnParcel> parcels) {
-        versions.putAll(versionsOf(parcels));
+        parcels.forEach(own -> versions.put(own.key(), own.version()));
     }
 
     synchronized boolean has(List<String> key, Version version) {

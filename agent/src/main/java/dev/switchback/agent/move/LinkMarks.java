@@ -9,6 +9,7 @@ import java.util.List;
 /** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare. */
 final class LinkMarks {
     private static final Duration BETWEEN = Duration.ofSeconds(1);
+    private static final Duration DRAIN_PATIENCE = Duration.ofMillis(500);
     private static final long LEAST_KEPT = 100_000;
 
     private final Ends ends;
@@ -40,8 +41,10 @@ final class LinkMarks {
             return false;
         }
         List<Long> mark = List.of(readmit.value(), inOld, inNew);
+        // The old store's journal may name a write that the new one has yet to commit, and would lose in a restart.
         // The old store first, so that only a disk from before the new store's copy lacks a mark as late as its first.
         if (!mark.equals(marked)
+                && ends.resolver().drain(DRAIN_PATIENCE).isPresent()
                 && old.setMark(readmit, inOld, inNew, LEAST_KEPT)
                 && next.setMark(readmit, inOld, inNew, LEAST_KEPT)) {
             marked = mark;

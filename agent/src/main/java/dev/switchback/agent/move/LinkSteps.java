@@ -71,15 +71,13 @@ final class LinkSteps {
     /** @param served false after a readmit, and where an agent has stopped half way */
     private void contract(boolean served) throws InterruptedException {
         LockAttempt locks = served ? attempt : attempt.insisting();
-        // There is no way back, so a write that can be neither carried nor undone must not bar the way on.
-        boolean drains = served && next.courier().trouble().isEmpty();
-        if (drains) {
-            next.courier().drain();
+        if (served) {
+            ends.drain(next);
         }
         try (Fences.Hold held = next.fences().hold(locks)) {
-            if (drains) {
-                // The writes in flight get the old store's word, and every later one meets its rules in the new store.
-                next.courier().drain();
+            if (served) {
+                // A lost commit gets the old store's word, and every later write meets its rules in the new store.
+                ends.drain(next);
             }
             if (served) {
                 // While both stores are still written. A link that is not served must not stay so for a reader.
@@ -109,15 +107,13 @@ final class LinkSteps {
             to.side().warmTraffic(SESSIONS_THAT_SERVE);
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
-        // nothing. But a write that cannot be undone gives way only once its store is closed.
-        if (!from.courier().cannotUndo()) {
-            from.courier().drain();
-        }
+        // nothing.
+        ends.drain(from);
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
             requireAt(from.fences().close(epochs, attempt), epochs);
-            // An outbox that is empty at any other epoch may be that of a restored disk.
-            if (!areAt(from.courier().drain().epochs(), epochs)) {
+            // A store that has nothing in flight at any other epoch may be on a restored disk.
+            if (!areAt(ends.drain(from), epochs)) {
                 throw overtaken();
             }
             if (to.equals(next)) {
@@ -162,8 +158,7 @@ final class LinkSteps {
             Reconciler reconciler = new Reconciler(ends, epoch);
             reconciler.dropAbandoned(detach);
             reconciler.settleUnfenced(orders.routes());
-            old.courier().drain();
-            reconciler.takeBack(next.courier()::drain);
+            ends.drain(old);
             reconciler.recallDeletes();
             compared = reconciler.compareContent(earlier -> !contracting || earlier.equals(next));
             reconciler.send(old);
@@ -240,7 +235,7 @@ final class LinkSteps {
         try {
             if (next.fences().read().filter(Standing::valid).isPresent()) {
                 next.fences().close(everySlice(), attempt);
-                next.courier().drain();
+                ends.drain(next);
             }
         } catch (StoreException | InterruptedException e) {
             LoggerFactory.getLogger(LinkSteps.class)

@@ -1,6 +1,7 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.agent.traffic.Admission;
+import dev.switchback.agent.traffic.Confirmer;
 import dev.switchback.agent.traffic.Serving;
 import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.protocol.LayoutId;
@@ -27,54 +28,51 @@ public final class LinkTraffic implements Serving {
     private final Ends ends;
 
     private final Admission admission;
-    private final Map<LayoutId, Gate> gates = new HashMap<>();
-
-    private record Gate(Traffic traffic, LinkConfirmer confirmer) {}
+    private final LinkConfirmer ofOld;
+    private final Map<LayoutId, Traffic> traffic = new HashMap<>();
 
     public LinkTraffic(Ends ends, DatasetOrders orders, Traffic.Shared shared) {
         this.ends = ends;
         boolean detached = LinkWork.stage(orders) == MigrationOrders.Stage.DETACHED;
         this.admission = shared.admission();
+        this.ofOld = new LinkConfirmer(ends, detached);
         for (End end : detached ? List.of(ends.old()) : ends.both()) {
-            LinkConfirmer confirmer = new LinkConfirmer(ends, end, orders.slicing(), detached);
-            gates.put(
+            Confirmer confirmer = end.equals(ends.old()) ? ofOld : new NewStoreConfirmer(ends, orders.slicing());
+            traffic.put(
                     end.layout(),
-                    new Gate(
-                            new Traffic(
-                                    end.side().shard().authority(), confirmer, orders.slicing(), ends.link(), shared),
-                            confirmer));
+                    new Traffic(end.side().shard().authority(), confirmer, orders.slicing(), ends.link(), shared));
         }
     }
 
     @Override
     public CompletableFuture<DataReply> submit(DatasetOrders orders, DataRequest request) {
-        Gate gate = gates.get(request.authority());
-        return gate == null
-                ? apart(gate(ends.old()).confirmer()::stale)
-                : gate.traffic().submit(request.operations());
+        Traffic routed = traffic.get(request.authority());
+        return routed == null ? apart(ofOld::stale) : routed.submit(request.operations());
     }
 
     @Override
     public CompletableFuture<DataReply> list(DatasetOrders orders, ListRequest request) {
         boolean contracting = LinkWork.stage(orders) == MigrationOrders.Stage.CONTRACTING;
-        return gate(contracting ? ends.next() : ends.old()).traffic().list(request);
+        return Objects.requireNonNull(traffic.get((contracting ? ends.next() : ends.old()).layout()))
+                .list(request);
     }
 
     @Override
     public CompletableFuture<DataReply> settle(SettleRequest request) {
-        Gate gate = gates.get(request.layout());
-        return gate == null
-                ? CompletableFuture.completedFuture(
-                        request.transaction() == 0
-                                ? DataReply.failed(409, "stale_read", "its store has been detached")
-                                : DataReply.failed(504, "outcome_unknown", "its store has been detached"))
-                : apart(() -> gate.confirmer().settle(request));
+        if (request.layout().equals(ends.old().layout())) {
+            return apart(() -> ofOld.settle(request));
+        }
+        String why = "a transaction of the new store must go through a router's SQL port";
+        return CompletableFuture.completedFuture(
+                request.transaction() == 0
+                        ? DataReply.failed(409, "stale_read", why)
+                        : DataReply.failed(504, "outcome_unknown", why));
     }
 
     @Override
     public CompletableFuture<DataReply> answer(PortRequest request) {
         Commit commit = ends.commit();
-        Callable<DataReply> routes = gate(ends.old()).confirmer()::stale;
+        Callable<DataReply> routes = ofOld::stale;
         return switch (request.question()) {
             case PortRequest.Routes _ -> apart(routes);
             case PortRequest.Pass _ -> apart(() -> new DataReply.Pass(commit.pass()));
@@ -100,7 +98,7 @@ public final class LinkTraffic implements Serving {
         ShardOrders own = orders.shards().get(ends.link());
         if (own.suspension()) {
             String boot = ShardFacts.oldBootOf(Objects.requireNonNull(own.boot()));
-            ends.old().courier().suspend(own.epoch(), () -> {
+            ends.courier().suspend(own.epoch(), () -> {
                 Standing standing = ends.old().fences().beginSuspension(own.epoch(), boot);
                 return standing.valid() && standing.readmit().equals(own.epoch());
             });
@@ -109,17 +107,13 @@ public final class LinkTraffic implements Serving {
 
     @Override
     public void expire() {
-        gates.values().forEach(gate -> gate.traffic().expire());
+        traffic.values().forEach(Traffic::expire);
     }
 
     @Override
     public void retire() {
-        gates.values().forEach(gate -> gate.traffic().retire());
-        ends.both().forEach(end -> end.courier().retire());
-    }
-
-    private Gate gate(End end) {
-        return Objects.requireNonNull(gates.get(end.layout()));
+        traffic.values().forEach(Traffic::retire);
+        ends.retire();
     }
 
     /** For a call that blocks, and that changes nothing if it fails. */

@@ -18,7 +18,7 @@ final class LinkVitals {
     private final Vitals vitals;
 
     LinkVitals(Ends ends) {
-        this.courier = ends.old().courier();
+        this.courier = ends.courier();
         this.pinger = new Pinger(() -> ends.next().side().shard().ping(), Thread::startVirtualThread);
         this.looks = new Outage(ends.next().name());
         this.vitals = new Vitals(

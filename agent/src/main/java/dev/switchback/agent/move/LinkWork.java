@@ -5,6 +5,7 @@ import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -283,13 +284,18 @@ public final class LinkWork implements Workplace {
     @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
+        ShardFacts facts = latest.map(Look::facts).orElse(null);
+        if (detached || facts == null || !isAllAtOld(facts)) {
+            // Prepared transactions hold the new store's fence, so a readmit, a catch-up and a removal wait for this
+            // too.
+            ends.resolver().keepRunning();
+        }
         if (detached) {
             if (!sequencesGathered) {
                 gatherSequences(orders);
             }
             return;
         }
-        ShardFacts facts = latest.map(Look::facts).orElse(null);
         thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
         if (maySweepAlone) {
             sweep.turnAlone(orders.shards().get(ends.link()));
@@ -299,15 +305,13 @@ public final class LinkWork implements Workplace {
                 || Objects.requireNonNull(facts.move()).alone()) {
             return;
         }
-        for (End end : ends.both()) {
-            if (facts.routes().stream().anyMatch(route -> route.authority().equals(end.layout()))) {
-                try {
-                    end.courier().tend(AgentReport.INTERVAL).get();
-                } catch (ExecutionException late) {
-                    // The courier goes on by itself, and says below what stops it.
-                }
-                end.courier().compactIfDue();
+        if (facts.routes().stream().anyMatch(this::leadsToOld)) {
+            try {
+                ends.courier().tend(AgentReport.INTERVAL).get();
+            } catch (ExecutionException late) {
+                // The courier goes on by itself, and says below what stops it.
             }
+            ends.courier().compactIfDue();
         }
         if (facts.move().suspended()) {
             return;
@@ -317,6 +321,18 @@ public final class LinkWork implements Workplace {
         if (maySweep(orders, latest.orElseThrow())) {
             sweep.turn();
         }
+    }
+
+    /** Whether the new store can have no sealed transaction. */
+    private boolean isAllAtOld(ShardFacts facts) {
+        return facts.admitted()
+                && !Objects.requireNonNull(facts.move()).suspended()
+                && facts.routes().stream()
+                        .allMatch(route -> leadsToOld(route) && route.epoch().isAfter(Epoch.NONE));
+    }
+
+    private boolean leadsToOld(Route route) {
+        return route.authority().equals(ends.old().layout());
     }
 
     private boolean maySweep(DatasetOrders orders, Look look) {
@@ -362,7 +378,23 @@ public final class LinkWork implements Workplace {
             return Optional.empty();
         }
         Optional<Blocker> ofNew = vitals.loss().map(this::mirrorUnavailable);
-        return ends.next().courier().trouble().map(LinkWork::oldStoreRefuses).or(() -> ofNew);
+        return ends.commit()
+                .trouble()
+                .map(LinkWork::oldStoreRefuses)
+                .or(() -> ends.resolver().trouble().map(LinkWork::commitInDoubt))
+                .or(() -> ofNew);
+    }
+
+    @Override
+    public long lostCommits() {
+        return ends.resolver().rolledForward();
+    }
+
+    private static Blocker commitInDoubt(String why) {
+        return Blocker.of(
+                "commit_in_doubt",
+                "writes wait for a transaction that was broken off in its commit, and cannot be ended: " + why,
+                "remove the cause, and it is ended as the old store has decided");
     }
 
     private static Blocker oldStoreRefuses(String why) {

@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.worker.Loops;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -39,7 +38,7 @@ final class Reconciler {
         }
     }
 
-    /** Comes before the new store's outbox is drained. {@code detach} is the move's last one. */
+    /** {@code detach} is the move's last one. */
     void dropAbandoned(@Nullable Epoch detach) {
         if (detach != null) {
             new Arbiter(ends, epoch).dropAbandoned(detach, suspects.oldHolds(detach));
@@ -53,7 +52,7 @@ final class Reconciler {
         return earlier.isPresent();
     }
 
-    /** Gives each store back the tombstones that the other one's disk is too old to have taken. Both outboxes must be drained. */
+    /** Gives each store back the tombstones that the other one's disk is too old to have taken. The outbox must be drained. */
     void recallDeletes() {
         for (End end : ends.both()) {
             suspects.outlivingAt(ends.other(end))
@@ -61,15 +60,15 @@ final class Reconciler {
         }
     }
 
-    /** Sends the records of which this end has the higher version. Its outbox must be drained. */
-    void send(End from) throws InterruptedException {
+    /** Sends the records of which this end has the higher version. The outbox must be drained. */
+    void send(End from) {
         send(from, suspects.aheadAt(from), ends.other(from).ranges()::behindOn);
         if (from.equals(ends.next()) && suspects.isOldUnfilled()) {
             fillOld();
         }
     }
 
-    private void fillOld() throws InterruptedException {
+    private void fillOld() {
         if (!ends.next().ranges().isCopied()) {
             throw new StoreException(
                     StoreException.Kind.FAILED,
@@ -82,7 +81,7 @@ final class Reconciler {
     }
 
     /** The same for all of its versions of this epoch and later ones. */
-    void send(End from, Epoch since) throws InterruptedException {
+    void send(End from, Epoch since) {
         send(from, suspects.writtenAt(from, since), ends.other(from).ranges()::behindOn);
     }
 
@@ -95,8 +94,7 @@ final class Reconciler {
         }
     }
 
-    private void send(End from, Iterable<Parcel> pages, BiFunction<Epoch, Parcel, List<List<String>>> lacking)
-            throws InterruptedException {
+    private void send(End from, Iterable<Parcel> pages, BiFunction<Epoch, Parcel, List<List<String>>> lacking) {
         End to = ends.other(from);
         for (Parcel page : pages) {
             List<List<String>> lost = lacking.apply(epoch, page);
@@ -105,19 +103,15 @@ final class Reconciler {
             }
             ends.next().ranges().voidVerdict();
             for (Parcel parcel : from.ranges().packToReconcile(epoch, lost)) {
-                takeBack(() -> {
-                    if (to.side().outbox().land(parcel).isPresent()) {
-                        throw StoreException.notReady(to.name() + " refused a record, which the next drain will undo");
-                    }
-                });
+                land(to, parcel);
             }
         }
     }
 
     /** A record that a restored old store rejects may need one that comes later, so the pass goes on and fails at its end. */
-    void takeBack(Loops.Task landing) throws InterruptedException {
+    private void land(End to, Parcel parcel) {
         try {
-            landing.run();
+            to.side().outbox().land(parcel);
         } catch (StoreException e) {
             if (!e.code().equals(StoreException.CANNOT_TAKE_BACK)) {
                 throw e;

@@ -1,9 +1,8 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Verdict;
+import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Seals;
-import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -30,18 +29,18 @@ final class Resolver {
     private static final Duration LONGEST_DRAIN_POLL = Duration.ofMillis(20);
 
     private final String oldName;
-    private final Side old;
-    private final Side next;
+    private final Decisions decisions;
+    private final Seals seals;
     private volatile @Nullable String unresolved;
     private volatile long rolledForward;
     private long wantedUntilNanos;
     private boolean running;
     private boolean retired;
 
-    Resolver(String oldName, Side old, Side next) {
+    Resolver(String oldName, Decisions decisions, Seals seals) {
         this.oldName = oldName;
-        this.old = old;
-        this.next = next;
+        this.decisions = decisions;
+        this.seals = seals;
     }
 
     /** Has passes go on for some seconds, on a thread of their own, so that a store which hangs holds up nothing else. */
@@ -61,24 +60,26 @@ final class Resolver {
      * Returns once each transaction that is sealed now has ended, and is in the new store if it is in the old one. Empty if that
      * takes longer than this. It fails if the new store has restarted, since that forgets which commits were lost.
      */
-    Optional<Seals.InFlight> drain(Duration patience) throws InterruptedException {
+    Optional<Seals.InFlight> drain(Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         Seals.InFlight first = look();
-        List<Seal> awaited =
-                first.transactions().stream().map(Seals.Unfinished::seal).toList();
+        List<Long> awaited = first.transactions().stream()
+                .map(each -> each.seal().transaction())
+                .toList();
         long pauseMillis = 1;
         for (Seals.InFlight now = first; ; now = look()) {
             if (now.epochs().isEmpty() || !now.admittedAt().equals(first.admittedAt())) {
                 throw StoreException.notReady("the new store has restarted");
             }
-            if (now.transactions().stream().noneMatch(each -> awaited.contains(each.seal()))) {
+            if (now.transactions().stream()
+                    .noneMatch(each -> awaited.contains(each.seal().transaction()))) {
                 return Optional.of(now);
             }
-            if (System.nanoTime() - deadlineNanos >= 0) {
+            if (System.nanoTime() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
                 return Optional.empty();
             }
             resolveOrphans(now);
-            Thread.sleep(pauseMillis);
+            LockSupport.parkNanos(Duration.ofMillis(pauseMillis).toNanos());
             pauseMillis = Math.min(2 * pauseMillis, LONGEST_DRAIN_POLL.toMillis());
         }
     }
@@ -115,7 +116,7 @@ final class Resolver {
     }
 
     private Seals.InFlight look() {
-        Seals.InFlight seen = next.seals().look();
+        Seals.InFlight seen = seals.look();
         rolledForward = seen.rolledForward();
         return seen;
     }
@@ -128,7 +129,7 @@ final class Resolver {
                 if (each.state() == Seals.State.LOST) {
                     resolveLost(each);
                 } else if (each.state() == Seals.State.PREPARED && each.age().compareTo(ORPHANED_AFTER) >= 0) {
-                    next.seals().finish(each, hasLanded(each));
+                    seals.finish(each, hasLanded(each));
                 }
             } catch (StoreException e) {
                 failure = e;
@@ -144,10 +145,10 @@ final class Resolver {
         boolean landed = hasLanded(lost);
         if (landed) {
             try {
-                next.seals().rollForward(lost, old.decisions().recordsOf(lost.seal()));
+                seals.rollForward(lost, decisions.recordsOf(lost.seal()));
             } catch (StoreException e) {
                 if (e.kind() == StoreException.Kind.REJECTED) {
-                    next.seals().askForReadmit(lost);
+                    seals.askForReadmit(lost);
                 }
                 throw e;
             }
@@ -156,12 +157,12 @@ final class Resolver {
                     lost.seal().transaction(),
                     oldName);
         }
-        next.seals().release(lost, landed);
+        seals.release(lost, landed);
     }
 
     private boolean hasLanded(Seals.Unfinished orphan) {
         try {
-            return switch (old.decisions().decide(orphan.seal())) {
+            return switch (decisions.decide(orphan.seal())) {
                 case Verdict.Yes _ -> true;
                 case Verdict.No _, Verdict.NotLanded _ -> false;
                 case Verdict.Unknown(String why) -> throw StoreException.notReady(why);

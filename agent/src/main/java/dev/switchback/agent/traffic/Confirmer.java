@@ -4,10 +4,10 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Stands between a store's answers and their clients, where another store must agree first. */
 public interface Confirmer {
@@ -17,18 +17,12 @@ public interface Confirmer {
     /** Present while a write could not be acknowledged, and so should not be sent. */
     Optional<DataReply> refusalOfWrites();
 
-    /** Whether a committed write may yet be taken back, so that the next write to its record must wait for its reply. */
-    boolean mayUndo();
-
     /** The reply for each request, once it may be given. None of them fails. */
     List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers);
 
-    /**
-     * Judges each rejection of one write, which may tell of another write that is then undone. The function may block. It gives the
-     * reply, or nothing if the write should be tried again.
-     */
-    default Function<DataReply, Optional<DataReply>> judgeOfRejections(Pending write) {
-        return Optional::of;
+    /** The same for a write whose call has failed. */
+    default CompletableFuture<DataReply> confirmFailure(Pending write, StoreException cause, DataReply reply) {
+        return CompletableFuture.completedFuture(reply);
     }
 
     CompletableFuture<DataReply> confirm(ListRequest request, Answers answers);

@@ -39,7 +39,6 @@ public final class Lanes {
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
     private final int width;
-    private final boolean recordsOnce;
     private final Gathering gathering;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
@@ -47,18 +46,12 @@ public final class Lanes {
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
 
-    public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
-        this(width, headStart, false, threads, run);
-    }
-
     /**
-     * @param recordsOnce no group has two requests for one record, because another store must judge each of them
      * @param headStart how long a running group has the store to itself, unless many are waiting
      * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
      */
-    public Lanes(int width, Duration headStart, boolean recordsOnce, Executor threads, Consumer<List<Pending>> run) {
+    public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
-        this.recordsOnce = recordsOnce;
         this.gathering = new Gathering(headStart);
         this.threads = threads;
         this.run = run;
@@ -181,9 +174,6 @@ public final class Lanes {
     }
 
     private List<Pending> nextGroup() {
-        if (recordsOnce) {
-            return choose(_ -> true, 1);
-        }
         List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
         if (group.isEmpty() || group.getFirst().isBatch() || queue.size() <= BACKLOG) {
             return group;

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Traffic {
     private static final int WRITE_LANES = 3;
     private static final int READ_LANES = 2;
+    private static final int LONGEST_PAUSE_MILLIS = 50;
     private static final int SKIPPED_AT_ONCE = 200;
 
-    /** A call costs the store far more than a record in it, and in a move a write waits for the courier's round anyway. */
+    /** A call costs the store far more than a record in it, and in a move a write waits for the other store anyway. */
     private static final Duration HEAD_START_IN_A_MOVE = Duration.ofMillis(3);
 
     /** A group gives up on a locked record quickly, and that record's write then waits apart from the others. */
@@ -78,7 +80,7 @@ public final class Traffic {
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
-        this.writes = new Lanes(WRITE_LANES, headStart, confirmer.mayUndo(), shared.threads(), this::write);
+        this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
         this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
     }
 
@@ -204,11 +206,10 @@ public final class Traffic {
                 group.forEach(this::writeApart);
             } else if (oneIsAtFault && group.size() > 1) {
                 halves(group, this::write);
-            } else if (e.kind() == StoreException.Kind.CONTENDED
-                    || (e.kind() == StoreException.Kind.REJECTED && confirmer.mayUndo() && !isTooLarge(e))) {
+            } else if (e.kind() == StoreException.Kind.CONTENDED) {
                 group.forEach(this::writeApart);
             } else {
-                group.forEach(pending -> pending.answer(failedWrite(e)));
+                answer(group, group.stream().map(pending -> failed(pending, e)).toList());
             }
         }
     }
@@ -228,19 +229,18 @@ public final class Traffic {
     private void writeApart(Pending pending) {
         // The first try is short, so that the innocent writes of a failed group do not queue behind the guilty ones.
         AtomicBoolean first = new AtomicBoolean(true);
-        var judge = confirmer.judgeOfRejections(pending);
         inTurn(waitingApart, pending, () -> {
             try {
                 return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
                         .getFirst());
             } catch (StoreException e) {
-                return switch (e.kind()) {
-                    case CONTENDED -> Optional.empty();
-                    case REJECTED -> judge.apply(failedWrite(e)).map(CompletableFuture::completedFuture);
-                    default -> Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
-                };
+                return e.kind() == StoreException.Kind.CONTENDED ? Optional.empty() : Optional.of(failed(pending, e));
             }
         });
+    }
+
+    private CompletableFuture<DataReply> failed(Pending write, StoreException e) {
+        return confirmer.confirmFailure(write, e, failedWrite(e));
     }
 
     /** Tries on a thread of its own, a few at a time, until there is a reply or the request has waited too long. */
@@ -250,7 +250,9 @@ public final class Traffic {
                     CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
             try {
                 Optional<CompletableFuture<DataReply>> got = Optional.empty();
-                while (got.isEmpty() && !pending.expired()) {
+                for (int tries = 0; got.isEmpty() && !pending.expired(); tries++) {
+                    // Not every refusal has waited for a lock: a commit that is in doubt turns the others away at once.
+                    LockSupport.parkNanos(Math.clamp(tries - 1, 0, LONGEST_PAUSE_MILLIS) * 1_000_000L);
                     turns.acquireUninterruptibly();
                     try {
                         got = pending.expired() ? got : attempt.get();
@@ -272,9 +274,7 @@ public final class Traffic {
                 group.getFirst().isBatch()
                         ? authority.writeAtomically(group.getFirst().operations(), rowWait)
                         : authority.write(operationsOf(group), rowWait));
-        if (!confirmer.mayUndo()) {
-            group.forEach(Pending::release);
-        }
+        group.forEach(Pending::release);
         return replies;
     }
 

@@ -178,7 +178,8 @@ public final class ShardWorker implements AutoCloseable {
                 sampler.p99Millis(),
                 streams.slowed().orElse(null),
                 waiting,
-                shadowReads.figures(orders).orElse(null));
+                shadowReads.figures(orders).orElse(null),
+                shard.lostCommits());
         return Optional.of(new ShardReport(
                 orders.name(),
                 index,

@@ -67,4 +67,9 @@ public interface Workplace extends Sessions {
 
     /** What stops its traffic, if the stores answer and yet something does. */
     Optional<Blocker> trouble();
+
+    /** As {@link dev.switchback.protocol.orders.ShardProgress#lostCommits}. */
+    default long lostCommits() {
+        return 0;
+    }
 }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,7 +27,7 @@ class CourierTest {
     private static final List<List<String>> KEY = List.of(List.of("7"));
 
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
-    private Courier courier = courier(false);
+    private final Courier courier = new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start);
 
     private record Call(String name, CompletableFuture<Object> answer) {}
 
@@ -40,25 +39,12 @@ class CourierTest {
         take.complete(taken(false));
         var land = expect("land");
         assertThat(early).isNotDone();
-        land.complete(Optional.empty());
+        land.complete(true);
         expect("clear").complete(true);
 
         var _ = expect("take []");
         assertThat(early).isCompleted();
         assertThat(late).isNotDone();
-    }
-
-    @Test
-    void aRejectedRoundIsUndoneAndAnswersNobody() throws InterruptedException {
-        var waiter = courier.settle(PATIENCE);
-        expect("take []").complete(taken(false));
-        expect("land").complete(Optional.of(new Outbox.Rejection(SOME, List.of("no"))));
-        expect("undo").complete(true);
-
-        var take = expect("take []");
-        assertThat(waiter).isNotDone();
-        carry(take, taken(false));
-        assertThat(waiter).isCompleted();
     }
 
     @Test
@@ -68,7 +54,7 @@ class CourierTest {
         var fitted = courier.settle(KEY, null, PATIENCE);
         var leftOut = courier.settle(List.of(List.of("8")), null, PATIENCE);
         carry(first, taken(true));
-        carry(expect("take [[7], [8]]"), new Outbox.Taken(Epoch.NONE, false, false, List.of(), 0, true, SOME, 1));
+        carry(expect("take [[7], [8]]"), new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1));
 
         var _ = expect("take [[8]]");
         assertThat(fitted).isCompleted();
@@ -114,19 +100,6 @@ class CourierTest {
     }
 
     @Test
-    void whatMayBeUndoneIsAcknowledgedOnlyOnceItHasBeenCleared() throws InterruptedException {
-        courier = courier(true);
-        var waiter = courier.settle(KEY, null, PATIENCE);
-        carry(expect("take []"), taken(true));
-        expect("take [[7]]").complete(taken(false));
-        expect("land").complete(Optional.empty());
-        expect("clear").complete(false);
-
-        carry(expect("take []"), taken(false), () -> assertThat(waiter).isNotDone());
-        waiter.join();
-    }
-
-    @Test
     void ownParcelsLandWithNoTakeAndAreClearedTogetherLater() throws InterruptedException {
         var first = write("7");
         var land = expect("land own 1");
@@ -165,48 +138,21 @@ class CourierTest {
         var waiter = write("7");
         expect("land own 1").complete(false);
         expect("take []").complete(taken(false));
-        expect("land").complete(Optional.of(new Outbox.Rejection(SOME, List.of("no"))));
-        expect("undo").complete(true);
+        expect("land").complete(new StoreException(StoreException.Kind.FAILED, "53100", "full", null));
 
         carry(expect("take []"), taken(false));
         assertThat(waiter.join()).isEqualTo(taken(false));
         assertThat(courier.hasLanded(List.of("7"), VERSION)).isFalse();
     }
 
-    @Test
-    void anOwnParcelThatMayBeUndoneIsAcknowledgedOnlyOnceItHasBeenCleared() throws InterruptedException {
-        courier = courier(true);
-        var waiter = write("7");
-        expect("land own 1").complete(true);
-        expect("clear own [[7]]").complete(false);
-        carry(expect("take []"), taken(false), () -> assertThat(waiter).isNotDone());
-        waiter.join();
-
-        var next = write("8");
-        expect("land own 1").complete(true);
-        expect("clear own [[8]]").complete(true);
-        assertThat(next.join()).isEqualTo(Courier.NOTHING_TAKEN);
-    }
-
     private CompletableFuture<Outbox.Taken> write(String id) {
         return courier.settle(List.of(List.of(id)), new OwnParcel(List.of(id), VERSION, SOME), PATIENCE);
     }
 
-    private Courier courier(boolean mayBeUndone) {
-        return new Courier(new Scripted(), new Scripted(), "leave-0", mayBeUndone, Thread.ofVirtual()::start);
-    }
-
-    private void carry(CompletableFuture<Object> take, Outbox.Taken taken, Runnable beforeClearing)
-            throws InterruptedException {
-        take.complete(taken);
-        expect("land").complete(Optional.empty());
-        var clear = expect("clear");
-        beforeClearing.run();
-        clear.complete(true);
-    }
-
     private void carry(CompletableFuture<Object> take, Outbox.Taken taken) throws InterruptedException {
-        carry(take, taken, () -> {});
+        take.complete(taken);
+        expect("land").complete(true);
+        expect("clear").complete(true);
     }
 
     private CompletableFuture<Object> expect(String name) throws InterruptedException {
@@ -216,7 +162,7 @@ class CourierTest {
     }
 
     private static Outbox.Taken taken(boolean more) {
-        return new Outbox.Taken(Epoch.NONE, false, false, List.of(), 0, more, SOME);
+        return new Outbox.Taken(Epoch.NONE, false, false, List.of(), more, SOME);
     }
 
     private final class Scripted implements Outbox {
@@ -236,13 +182,13 @@ class CourierTest {
         }
 
         @Override
-        public Optional<Rejection> land(Parcel parcel) {
-            return ((Optional<?>) call("land")).map(Rejection.class::cast);
+        public void land(Parcel parcel) {
+            call("land");
         }
 
         @Override
-        public boolean clear(Parcel landed) {
-            return (Boolean) call("clear");
+        public void clear(Parcel landed) {
+            call("clear");
         }
 
         @Override
@@ -251,33 +197,13 @@ class CourierTest {
         }
 
         @Override
-        public boolean clearOwn(Map<List<String>, Version> landed) {
-            return (Boolean) call("clear own " + landed.keySet());
+        public void clearOwn(Map<List<String>, Version> landed) {
+            call("clear own " + landed.keySet());
         }
 
         @Override
         public boolean holdsTransactions() {
             return (Boolean) call("glance");
-        }
-
-        @Override
-        public void undo(Parcel sent, Rejection rejection) {
-            call("undo");
-        }
-
-        @Override
-        public Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Optional<String> whyUndone(Taken settled, long mark, long transaction) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void noteUnconfirmed(Parcel landed) {
-            throw new UnsupportedOperationException();
         }
 
         @Override

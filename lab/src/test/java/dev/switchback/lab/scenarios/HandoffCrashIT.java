@@ -111,6 +111,9 @@ class HandoffCrashIT extends OperationsScenario {
                 yield hold::close;
             }
             case CLOSE -> {
+                if (target == Side.OLD) {
+                    yield holdWithACommitInDoubt(from, to)::close;
+                }
                 SqlSession hold = to.holdRecord(ANN);
                 from.writeJustBeforeClosing(ANN, update(ANN, history(2)));
                 run(target.handoff, "--no-wait");
@@ -133,6 +136,18 @@ class HandoffCrashIT extends OperationsScenario {
                 yield cluster::restartWhatIsDown;
             }
         };
+    }
+
+    /** The new store commits nothing that the old one lacks. What its drain has to wait for is a commit that it has lost. */
+    private SqlSession holdWithACommitInDoubt(LinkEnd next, LinkEnd old) {
+        SqlSession hold = old.holdLanding(ANN);
+        var _ = inBackground(() -> records.put(ANN, employee(history(2))));
+        old.awaitBlockedBy(hold);
+        next.cutOffHolders();
+        run("rollback", "--no-wait");
+        assertThat(old.isClosed()).isTrue();
+        assertThat(payIn(Side.NEW, ANN)).containsExactly("1");
+        return hold;
     }
 
     private SqlSession holdBeforeOpening(Side target, LinkEnd from, LinkEnd to) {

@@ -7,6 +7,8 @@ import dev.switchback.protocol.data.SqlTicket;
 /** One server's end of the first link, seen and held from outside with plain SQL. */
 final class LinkEnd {
     private static final String SCHEMA = "switchbackmv_" + QuillmarkScenario.DATASET;
+    private static final String HOLDERS = "pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'switchback' AND state = 'idle in transaction' AND backend_xid IS NOT NULL";
 
     private final Scenario scenario;
     private final Side side;
@@ -44,7 +46,7 @@ final class LinkEnd {
 
     /**
      * Until the session ends, that record cannot be stored here. A lock on its row would not do: the old store refuses a write that
-     * has waited half a second for one, and the write is then undone.
+     * has waited half a second for one.
      */
     SqlSession holdRecord(long id) {
         observer.run("""
@@ -53,6 +55,30 @@ final class LinkEnd {
                 CREATE TRIGGER held BEFORE INSERT ON %1$s.versions FOR EACH ROW WHEN (NEW.k1 = %2$d) EXECUTE FUNCTION %1$s.held()
                 """.formatted("switchback_" + QuillmarkScenario.DATASET, id));
         return hold("SELECT 1 FROM pg_advisory_xact_lock(4242, 1)");
+    }
+
+    /** In the old store: until the session ends, a landing of that record stops just short of its commit, and no decision can overtake it. */
+    SqlSession holdLanding(long id) {
+        observer.run("""
+                CREATE FUNCTION %1$s.noted() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN PERFORM set_config('scenario.held', 'on', true); RETURN NEW; END $$;
+                CREATE TRIGGER noted BEFORE INSERT ON %1$s.versions FOR EACH ROW WHEN (NEW.k1 = %2$d) EXECUTE FUNCTION %1$s.noted();
+                CREATE FUNCTION %1$s.stopped() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+                AS $$ BEGIN PERFORM pg_advisory_xact_lock_shared(4242, 2); RETURN NULL; END $$;
+                CREATE TRIGGER stopped AFTER INSERT ON %3$s.decisions FOR EACH ROW
+                WHEN (current_setting('scenario.held', true) = 'on') EXECUTE FUNCTION %1$s.stopped()
+                """.formatted("switchback_" + QuillmarkScenario.DATASET, id, SCHEMA));
+        return hold("SELECT 1 FROM pg_advisory_xact_lock(4242, 2)");
+    }
+
+    /** In the new store: whether an agent has a write open there, and is waiting for something else. */
+    boolean hasHolders() {
+        return !observer.texts("SELECT pid FROM " + HOLDERS).isEmpty();
+    }
+
+    void cutOffHolders() {
+        assertThat(observer.texts("SELECT pg_terminate_backend(pid) FROM " + HOLDERS))
+                .isNotEmpty();
     }
 
     /**

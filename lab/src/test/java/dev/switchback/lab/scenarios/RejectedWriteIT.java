@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** After cutover, the new store commits a write that the old one rejects, because its room is not in a table that stayed. */
+/** After cutover, the old store rejects a write that the new one would take, because its room is not in a table that stayed. */
 class RejectedWriteIT extends Scenario {
     /** An employee whom the inserts leave alone. */
     private static final long ANN = 1000;
@@ -20,7 +20,7 @@ class RejectedWriteIT extends Scenario {
     private static final int ROUNDS = 5;
 
     @Test
-    void itIsRefusedUndoneAndNeverRead() {
+    void itIsRefusedAndNeverRead() {
         Bookings bookings = closedAtTheEnd(new Bookings(this));
         WrappedSql application = bookings.wrapped;
         Records records = cluster.router(0, Bookings.DATASET);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param waiting what the current step waits for: {@code held_up} by transactions, {@code store_unreachable}, or
  *     {@code step_failed} for an error that will not pass by itself
  * @param shadowReads absent until one has been made
+ * @param lostCommits how many commits a move's new server has lost, since it was admitted, after the old store had taken them
  */
 public record ShardProgress(
         long totalRecords,
@@ -22,9 +23,10 @@ public record ShardProgress(
         double writeP99Millis,
         @Nullable String slowed,
         @Nullable Blocker waiting,
-        @Nullable ShadowFigures shadowReads) {
+        @Nullable ShadowFigures shadowReads,
+        long lostCommits) {
 
-    /** With no shadow reads. */
+    /** With no shadow reads or lost commits. */
     public ShardProgress(
             long totalRecords,
             long copiedRecords,
@@ -33,7 +35,7 @@ public record ShardProgress(
             double writeP99Millis,
             @Nullable String slowed,
             @Nullable Blocker waiting) {
-        this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null);
+        this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null, 0);
     }
 
     public boolean waitsFor(String code) {

@@ -12,8 +12,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,6 +37,12 @@ public final class Mutants implements Callable<Integer> {
 
     @Option(names = "--jobs", description = "How many simulators run at once (default: a quarter of the cores).")
     int jobs = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
+    @Option(
+            names = "--minutes",
+            description =
+                    "How long each simulator or test may run. A mutant that outlasts that has survived (default: 10).")
+    int minutes = 10;
 
     @Option(names = "--help", usageHelp = true, description = "Print this.")
     boolean help;
@@ -81,13 +89,15 @@ public final class Mutants implements Callable<Integer> {
 
     private String simulate(Mutant mutant) throws IOException, InterruptedException {
         String mutated = overlay(mutant) + ":";
-        String output = simulator(mutant, mutated, "--seeds=" + seeds);
+        // A seed that is to fail on PostgreSQL too must have the schedule that it would have there.
+        String stores = "--stores=" + (mutant.model() == null ? "memory" : "serial");
+        String output = simulator(mutant, mutated, stores, "--seeds=" + seeds);
         Matcher broken = BROKEN.matcher(output);
         if (!broken.find()) {
             return survived(output);
         }
         String seed = broken.group(1);
-        if (BROKEN.matcher(simulator(mutant, "", "--seed=" + seed)).find()) {
+        if (BROKEN.matcher(simulator(mutant, "", stores, "--seed=" + seed)).find()) {
             return SURVIVED + ": seed " + seed + " fails without it too";
         }
         if (mutant.model() == null) {
@@ -161,10 +171,21 @@ public final class Mutants implements Callable<Integer> {
         return SURVIVED + ": " + String.join(" ", lines.subList(Math.max(0, lines.size() - 2), lines.size()));
     }
 
-    private static String run(List<String> command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        process.waitFor();
-        return output;
+    private String run(List<String> command) throws IOException, InterruptedException {
+        Path log = Files.createTempFile(scratch.root(), "mutant", ".log");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        if (process.waitFor(minutes, TimeUnit.MINUTES)) {
+            return new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
+        }
+        // Gently first, so that each stops the servers that it has started.
+        List<ProcessHandle> all = Stream.concat(process.descendants(), Stream.of(process.toHandle()))
+                .toList();
+        all.forEach(ProcessHandle::destroy);
+        process.waitFor(1, TimeUnit.MINUTES);
+        all.forEach(ProcessHandle::destroyForcibly);
+        return "it was stopped after " + minutes + " minutes";
     }
 }

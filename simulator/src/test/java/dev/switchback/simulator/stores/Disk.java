@@ -79,8 +79,13 @@ final class Disk {
         long floor;
         long places;
         Map<Integer, Link> links = new TreeMap<>();
-        Map<Integer, Version> refused = new TreeMap<>();
-        List<Entry> undone = new ArrayList<>();
+        long rolledForward;
+
+        /** As from a sequence, so a transaction that fails has still used them up. */
+        long drawPlace(List<Integer> keys) {
+            places += keys.size();
+            return places;
+        }
 
         int linkOf(int key) {
             return slicing.sliceOf(Items.key(key)).shard();
@@ -97,13 +102,17 @@ final class Disk {
         Epoch admittedAt = Epoch.NONE;
         Epoch readmit = Epoch.NONE;
         boolean reconciling;
-        boolean doubt = true;
         List<Fence> fences = Stream.generate(Fence::new).limit(Slicing.BUCKETS).toList();
         List<Entry> outbox = new ArrayList<>();
         Progress progress = new Progress();
         List<Version> horizon = List.of();
         NavigableMap<Long, List<Integer>> journal = new TreeMap<>();
         NavigableMap<Long, Journal.Mark> marks = new TreeMap<>();
+
+        /** The place in the journal of each transaction that has landed, and a negative one for a no. */
+        Map<String, Long> decisions = new TreeMap<>();
+
+        List<SealedWrite> prepared = new ArrayList<>();
 
         Epoch firstMark() {
             return marks.isEmpty() ? Epoch.NONE : new Epoch(marks.firstKey());
@@ -129,8 +138,11 @@ final class Disk {
         }
     }
 
-    /** A row of the outbox, or of the undone writes. */
+    /** A row of the outbox. */
     record Entry(int key, Version version, long transaction) {}
+
+    /** What a sealed transaction will have done once it commits. */
+    record SealedWrite(int link, Epoch run, long id, List<Cargo.Item> items, long place) {}
 
     /** In a move, that of the old store's shard. */
     int bucketOf(int key) {
@@ -139,6 +151,10 @@ final class Disk {
 
     Version versionOf(int key) {
         return versions.getOrDefault(key, UNWRITTEN);
+    }
+
+    boolean isHigher(int key, Version version) {
+        return version.compareTo(versionOf(key)) > 0;
     }
 
     boolean hasRecord(int key) {

@@ -1,5 +1,6 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
@@ -8,6 +9,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -16,8 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Follows routed.sql, for GET, PUT and DELETE. A batch is of PUTs alone. */
-record MemoryAuthority(MemoryServer server) implements Authority {
+/** Follows routed.sql, for GET, PUT, DELETE and lists that fit in one page. A batch is of PUTs alone. */
+record MemoryAuthority(MemoryServer server, Committer committer) implements Authority {
     private static final DataReply NOT_FOUND = DataReply.failed(404, "not_found", "");
 
     @Override
@@ -44,9 +46,12 @@ record MemoryAuthority(MemoryServer server) implements Authority {
 
     @Override
     public Answers write(List<Operation> writes, Duration rowWait) {
+        return server.transactions.run(committer, false, () -> writeEach(writes));
+    }
+
+    private Answers writeEach(List<Operation> writes) {
         enter();
         writes.stream().filter(write -> !isStale(write)).forEach(this::requireFit);
-        writes.stream().filter(write -> !isStale(write) && !isMissing(write)).forEach(this::requireSettled);
         List<DataReply> replies = new ArrayList<>();
         for (Operation write : writes) {
             replies.add(
@@ -59,36 +64,34 @@ record MemoryAuthority(MemoryServer server) implements Authority {
                 replies,
                 mirrored != null && writes.size() == 1 && replies.getFirst() instanceof DataReply.Served
                         ? new Answers.Mirrored(
-                                mirrored.mark(),
-                                Set.of(),
-                                ownParcel(writes.getFirst().key()),
-                                false)
+                                Set.of(), ownParcel(writes.getFirst().key()), false)
                         : mirrored);
     }
 
     private OwnParcel ownParcel(List<String> parts) {
         Disk disk = server.disk;
         int key = Items.id(parts);
-        if (disk.misfits.containsKey(key)
+        if (!disk.move.isOld
                 || disk.move.link(key).outbox.stream()
                         .anyMatch(entry -> entry.key() == key && entry.transaction() != 0)) {
             return null;
         }
-        MemorySide side = new MemorySide(server, 0, disk.move.linkOf(key), disk.move.isOld, null);
+        MemorySide side = new MemorySide(server, 0, disk.move.linkOf(key), true, null, null);
         return new OwnParcel(
                 parts, disk.versionOf(key), Cargo.pack(side, List.of(key)).parcel());
     }
 
     @Override
     public Answers writeAtomically(List<Operation> writes, Duration rowWait) {
+        return server.transactions.run(committer, false, () -> writeAll(writes));
+    }
+
+    private Answers writeAll(List<Operation> writes) {
         enter();
         if (writes.stream().anyMatch(this::isStale)) {
             return new Answers(List.of(stale()), mirrored(writes, Set.of()));
         }
-        for (Operation write : writes) {
-            requireFit(write);
-            requireSettled(write);
-        }
+        writes.forEach(this::requireFit);
         long transaction = server.nextTransaction();
         List<RecordResult> results =
                 writes.stream().map(write -> apply(write, transaction)).toList();
@@ -97,7 +100,29 @@ record MemoryAuthority(MemoryServer server) implements Authority {
 
     @Override
     public Answers list(ListRequest request) {
-        throw new UnsupportedOperationException("no simulated client lists");
+        Disk disk = enter();
+        if (disk.move == null
+                && !disk.fences.stream().map(Route::epoch).toList().equals(request.epochs())) {
+            return new Answers(List.of(stale()), null);
+        }
+        List<RecordResult> page = disk.rows.entrySet().stream()
+                .filter(row -> disk.move == null || disk.move.linkOf(row.getKey()) == request.shard())
+                .filter(row -> request.after() == null || row.getKey() > Items.id(request.after()))
+                .map(row -> new RecordResult(
+                        Outcome.FOUND,
+                        Items.key(row.getKey()),
+                        disk.versionOf(row.getKey()),
+                        Items.record(row.getKey(), row.getValue())))
+                .toList();
+        boolean alone = disk.move == null
+                || disk.move.links.values().stream()
+                        .allMatch(link -> disk.isValid(link)
+                                && link.alone()
+                                && link.fences.stream()
+                                        .map(fence -> fence.epoch)
+                                        .toList()
+                                        .equals(request.epochs()));
+        return new Answers(List.of(new DataReply.Served(page)), alone ? null : new Answers.Mirrored(Set.of()));
     }
 
     private Disk enter() {
@@ -134,16 +159,6 @@ record MemoryAuthority(MemoryServer server) implements Authority {
         return write.body() == null && !server.disk.rows.containsKey(Items.id(write.key()));
     }
 
-    private void requireSettled(Operation write) {
-        int key = Items.id(write.key());
-        if (server.isMirrored(key)
-                && !server.disk.move.isOld
-                && server.disk.move.link(key).outbox.stream().anyMatch(entry -> entry.key() == key)) {
-            throw new StoreException(
-                    StoreException.Kind.CONTENDED, "contended", "an earlier write has yet to settle", null);
-        }
-    }
-
     private RecordResult apply(Operation write, long transaction) {
         int key = Items.id(write.key());
         String value = valueOf(write);
@@ -157,9 +172,7 @@ record MemoryAuthority(MemoryServer server) implements Authority {
     }
 
     private Answers.Mirrored mirrored(List<Operation> operations, Set<Integer> unsettled) {
-        return server.isMirrored(Items.id(operations.getFirst().key()))
-                ? new Answers.Mirrored(server.disk.move.undone.size(), unsettled)
-                : null;
+        return server.isMirrored(Items.id(operations.getFirst().key())) ? new Answers.Mirrored(unsettled) : null;
     }
 
     private static String valueOf(Operation write) {

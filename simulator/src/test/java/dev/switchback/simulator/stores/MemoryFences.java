@@ -36,6 +36,7 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt) {
+        side.server().transactions.lockFences();
         if (recordRun(epoch, boot)) {
             side.link().fences.forEach(fence -> fence.set(epoch, false, false));
             side.link().readmit = epoch;
@@ -49,7 +50,7 @@ record MemoryFences(MemorySide side) implements Fences {
         Disk.Link link = side.validLink();
         if (link.readmit.equals(epoch) && link.reconciling) {
             link.reconciling = false;
-            link.doubt = false;
+            side.server().transactions.emptySlots(side.number());
         }
         return afterwards();
     }
@@ -64,6 +65,7 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Standing close(List<Epoch> epochs, LockAttempt attempt) {
+        side.server().transactions.lockFences();
         List<Disk.Fence> fences = validFences();
         for (int bucket = 0; bucket < fences.size(); bucket++) {
             Disk.Fence fence = fences.get(bucket);
@@ -77,6 +79,7 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt) {
+        side.server().transactions.lockFences();
         Disk.Link link = side.link();
         boolean fit = side.isOld()
                 || ((occasion != Occasion.HANDOFF || (side.move().built && link.progress.isVerified()))
@@ -160,6 +163,7 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Standing contract(Epoch epoch, LockAttempt attempt) {
+        side.server().transactions.lockFences();
         List<Disk.Fence> fences = validFences();
         if (!fences.isEmpty()
                 && fences.stream().allMatch(fence -> fence.authority && !fence.alone && !fence.epoch.isAfter(epoch))) {
@@ -178,7 +182,6 @@ record MemoryFences(MemorySide side) implements Fences {
         if (!mayRecord(epoch, boot)) {
             return false;
         }
-        side.move().links.values().forEach(each -> each.doubt |= !each.boot.equals(boot));
         if (!link.boot.equals(boot)) {
             link.boot = boot;
             link.admittedAt = epoch;
@@ -191,7 +194,6 @@ record MemoryFences(MemorySide side) implements Fences {
         Disk.Link link = side.link();
         link.fences.forEach(fence -> fence.set(epoch, true, true));
         link.reconciling = false;
-        link.doubt = false;
         link.outbox.clear();
         new MemoryJournal(side).breakOff();
     }

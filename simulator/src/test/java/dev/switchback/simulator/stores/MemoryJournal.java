@@ -48,6 +48,7 @@ record MemoryJournal(MemorySide side) implements Journal {
                 new Mark(readmit, inOld, inNew, 0),
                 (was, _) -> new Mark(
                         readmit, Math.max(was.inOld(), inOld), Math.max(was.inNew(), inNew), was.wholeAfter()));
+        new MemoryDecisions(side).trim(inOld);
         return true;
     }
 
@@ -74,7 +75,7 @@ record MemoryJournal(MemorySide side) implements Journal {
         return Cargo.pack(side, keys).parcel();
     }
 
-    /** The simulator's SQL is all wrapped, and so is fenced on any disk. */
+    /** The simulator's SQL all goes by the port, and so is fenced on any disk. */
     @Override
     public List<List<String>> unfenced() {
         return List.of();
@@ -92,7 +93,7 @@ record MemoryJournal(MemorySide side) implements Journal {
 
     void noteChanged(List<Integer> keys) {
         if (!keys.isEmpty()) {
-            side.link().journal.put(side.move().places += keys.size(), keys);
+            side.link().journal.put(side.move().drawPlace(keys), keys);
         }
     }
 

@@ -150,17 +150,18 @@ record MemoryRanges(MemorySide side) implements Ranges {
 
     @Override
     public void resend(Collection<List<String>> keys) {
-        keys.stream()
+        storeThoseServed(keys.stream()
                 .map(Items::id)
-                .forEach(key -> storeIfServed(key, side.disk().rows.get(key)));
+                .map(key -> new Cargo.Item(key, null, side.disk().rows.get(key)))
+                .toList());
     }
 
     @Override
     public void takeBack(Parcel fromMirror) {
-        Cargo.of(fromMirror).items().stream()
+        storeThoseServed(Cargo.of(fromMirror).items().stream()
                 .filter(item -> item.version().equals(side.disk().versionOf(item.key())))
                 .filter(item -> side.server().holds(item.value()))
-                .forEach(item -> storeIfServed(item.key(), item.value()));
+                .toList());
     }
 
     @Override
@@ -258,12 +259,16 @@ record MemoryRanges(MemorySide side) implements Ranges {
         return side.link().progress;
     }
 
-    private void storeIfServed(int key, String value) {
+    private void storeThoseServed(List<Cargo.Item> items) {
         side.move();
-        Epoch epoch = side.server().servingEpoch(key);
-        if (epoch != null) {
-            side.server().store(key, value, epoch, 0);
-        }
+        MemoryServer server = side.server();
+        server.transactions.run(
+                side.committer(),
+                false,
+                () -> items.stream()
+                        .filter(item -> server.servingEpoch(item.key()) != null)
+                        .map(item -> server.store(item.key(), item.value(), server.servingEpoch(item.key()), 0))
+                        .toList());
     }
 
     static List<String> key(Integer id) {

@@ -6,14 +6,14 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
-import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.StoreException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import tools.jackson.databind.ObjectMapper;
 
 /** A server in memory: its disk, and what the functions of every layout share. */
@@ -23,11 +23,12 @@ final class MemoryServer implements Server {
             .changeDefaultVisibility(visible -> visible.withFieldVisibility(JsonAutoDetect.Visibility.ANY))
             .build();
 
+    final MemoryTransactions transactions = new MemoryTransactions(this);
     Disk disk = new Disk();
 
     private final String name;
     private int runs;
-    private long transactions;
+    private long lastTransaction;
 
     MemoryServer(String name, Map<Integer, String> rows) {
         this.name = name;
@@ -44,6 +45,18 @@ final class MemoryServer implements Server {
     public void restart() {
         disk.boot = null;
         disk.admitted = false;
+        transactions.restart();
+    }
+
+    @Override
+    public void endSession(Seal seal) {
+        transactions.endSession(seal.transaction());
+    }
+
+    /** Drops all that it holds of the dataset, and so ends every transaction. */
+    void empty() {
+        disk = new Disk();
+        transactions.restart();
     }
 
     @Override
@@ -88,29 +101,28 @@ final class MemoryServer implements Server {
     }
 
     @Override
-    public Transaction transact(String table, int key, String value) {
-        Epoch epoch = disk.installed && table.equals(disk.table) ? servingEpoch(key) : null;
-        if (epoch == null || !holds(value)) {
+    public Transaction transact(Work work, Committer holder) {
+        int key = work.key();
+        Epoch epoch = disk.installed && work.table().equals(disk.table) ? servingEpoch(key) : null;
+        Map<Integer, Disk.Link> links = disk.move == null ? Map.of() : disk.move.links;
+        boolean open = links.values().stream()
+                .allMatch(link -> disk.isValid(link) && link.fences.stream().allMatch(fence -> fence.authority));
+        if (epoch == null || !open || !holds(work.value())) {
             throw failed("the transaction was refused");
         }
-        SqlTicket ticket = null;
-        if (isMirrored(key)) {
-            List<Epoch> epochs = IntStream.range(0, Slicing.BUCKETS)
-                    .mapToObj(bucket -> bucket == disk.bucketOf(key) ? epoch : Epoch.NONE)
-                    .toList();
-            ticket = new SqlTicket(
-                    new LayoutId(disk.layout),
-                    disk.move.undone.size(),
-                    List.of(new SqlTicket.Part(disk.move.linkOf(key), epochs)),
-                    !disk.move.isOld,
-                    false);
-        }
+        Map<Integer, List<Epoch>> mirrored = new TreeMap<>();
+        links.forEach((number, link) -> {
+            if (!link.alone()) {
+                mirrored.put(
+                        number, link.fences.stream().map(fence -> fence.epoch).toList());
+            }
+        });
         String found = disk.rows.get(key);
-        long id = value == null ? 0 : nextTransaction();
-        if (value != null) {
-            store(key, value, epoch, id);
+        long id = work.value() == null ? 0 : nextTransaction();
+        if (work.value() != null) {
+            transactions.run(holder, work.prepares(), () -> store(key, work.value(), epoch, id));
         }
-        return new Transaction(ticket, id, found);
+        return new Transaction(mirrored, id, found);
     }
 
     void install(long layout, Slicing slicing) {
@@ -131,7 +143,7 @@ final class MemoryServer implements Server {
     }
 
     long nextTransaction() {
-        return ++transactions;
+        return ++lastTransaction;
     }
 
     /** The epoch at which this server is open for the record, or null. */
@@ -150,15 +162,17 @@ final class MemoryServer implements Server {
                 && !disk.move.link(key).alone();
     }
 
-    /** Writes the next version of a record, and posts it if a mirror must have it. */
+    /** Writes the next version of a record, and sees to it that a mirror will have it. */
     Version store(int key, String value, Epoch epoch, long transaction) {
         Version before = disk.versionOf(key);
         Version version = new Version(
                 epoch.max(before.epoch()), Math.max(before.counter(), disk.move == null ? 0 : disk.move.floor) + 1);
         Disk.put(disk.rows, key, value);
         disk.versions.put(key, version);
-        if (isMirrored(key)) {
+        if (isMirrored(key) && disk.move.isOld) {
             disk.move.link(key).outbox.add(new Disk.Entry(key, version, transaction));
+        } else if (isMirrored(key)) {
+            transactions.noteWritten(new Cargo.Item(key, version, value));
         }
         if (disk.split != null) {
             storeOrKeepAsMisfit(disk.split.rows, key, value);

@@ -10,6 +10,7 @@ import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
@@ -21,10 +22,10 @@ import java.util.List;
 import java.util.Optional;
 
 /** Follows {@code Installer}, {@code Looker} and fences.sql. */
-record MemoryShard(MemoryServer server, int index) implements Shard {
+record MemoryShard(MemoryServer server, int index, Committer committer) implements Shard {
     @Override
     public Authority authority() {
-        return new MemoryAuthority(server);
+        return new MemoryAuthority(server, committer);
     }
 
     @Override

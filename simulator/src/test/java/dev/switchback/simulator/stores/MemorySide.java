@@ -6,11 +6,14 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
@@ -20,10 +23,11 @@ import java.util.List;
 import java.util.Optional;
 
 /** Follows {@code MoveInstaller} and {@code MoveLooker}. */
-record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld, LayoutId layout) implements Side {
+record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld, LayoutId layout, Committer committer)
+        implements Side {
     @Override
     public Shard shard() {
-        return new MemoryShard(server, shardIndex);
+        return new MemoryShard(server, shardIndex, committer);
     }
 
     @Override
@@ -49,6 +53,16 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     @Override
     public Journal journal() {
         return new MemoryJournal(this);
+    }
+
+    @Override
+    public Decisions decisions() {
+        return new MemoryDecisions(this);
+    }
+
+    @Override
+    public Seals seals() {
+        return new MemorySeals(this);
     }
 
     @Override
@@ -93,7 +107,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void install(DatasetOrders orders, LockAttempt attempt) {
         if (!isOld) {
             if (disk().move != null && disk().move.layout < layout.value()) {
-                server.disk = new Disk();
+                server.empty();
             }
             if (!disk().installed) {
                 disk().table = Items.NEW;
@@ -108,7 +122,6 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                     link.fences.get(bucket).set(disk().fences.get(bucket).epoch(), true, true);
                 }
                 link.boot = disk().admitted ? disk().boot : "";
-                link.doubt = !disk().admitted;
             }
         }
     }
@@ -141,11 +154,13 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
 
     @Override
     public void requireBasis(Basis ofOld) {
-        // No run changes a definition.
+        // No run changes a definition, so there is only the call to fail.
+        move();
     }
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
+        server.transactions.lockFences();
         if (isThisMove()) {
             move().amendment = Math.max(move().amendment, amendmentOf(orders));
         }

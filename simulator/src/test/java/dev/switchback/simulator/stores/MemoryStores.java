@@ -9,6 +9,7 @@ import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Remnant;
@@ -21,7 +22,30 @@ import java.util.Map;
 
 /** Servers in memory. */
 public final class MemoryStores implements Stores {
+    private static final Committer NOBODY = _ -> {
+        throw MemoryServer.notReady("it was not opened for writing");
+    };
+
     private final Map<String, MemoryServer> servers = new HashMap<>();
+    private final boolean serial;
+
+    public MemoryStores() {
+        this(false);
+    }
+
+    private MemoryStores(boolean serial) {
+        this.serial = serial;
+    }
+
+    /** With these a seed has the same schedule as on PostgreSQL. */
+    public static MemoryStores serial() {
+        return new MemoryStores(true);
+    }
+
+    @Override
+    public boolean isSerial() {
+        return serial;
+    }
 
     @Override
     public Server add(String name, Map<Integer, String> rows) {
@@ -39,7 +63,10 @@ public final class MemoryStores implements Stores {
                         : slicing(((Inspection.OfDataset) arguments[0]).store());
             case "rehearse" -> rehearse((Inspection.OfPlan) arguments[0]);
             case "open" -> open((DatasetOrders) arguments[0], (int) arguments[1]);
-            case "openSide" -> openSide((DatasetOrders) arguments[0], (int) arguments[1], (boolean) arguments[2]);
+            case "openSide" ->
+                openSide((DatasetOrders) arguments[0], (int) arguments[1], (boolean) arguments[2], NOBODY);
+            case "openNewSide" ->
+                openSide((DatasetOrders) arguments[0], (int) arguments[1], false, (Committer) arguments[2]);
             case "openRemnant" -> openRemnant((DatasetOrders) arguments[0], (int) arguments[1]);
             default -> throw new AssertionError("the stores in memory do not follow " + method);
         });
@@ -51,10 +78,10 @@ public final class MemoryStores implements Stores {
     }
 
     private Shard open(DatasetOrders dataset, int shard) {
-        return new MemoryShard(server(dataset.store(), shard), shard);
+        return new MemoryShard(server(dataset.store(), shard), shard, NOBODY);
     }
 
-    private Side openSide(DatasetOrders dataset, int link, boolean old) {
+    private Side openSide(DatasetOrders dataset, int link, boolean old, Committer committer) {
         Link ends = dataset.slicing().link(link);
         int shard = old ? ends.from() : ends.to();
         StoreSpec store = old ? dataset.store() : dataset.migration().move().store();
@@ -63,7 +90,8 @@ public final class MemoryStores implements Stores {
                 shard,
                 link,
                 old,
-                dataset.migration().layout().id());
+                dataset.migration().layout().id(),
+                committer);
     }
 
     private Remnant openRemnant(DatasetOrders dataset, int shard) {
@@ -77,7 +105,7 @@ public final class MemoryStores implements Stores {
                 if (move != null
                         && move.isOld == leftovers.contracted()
                         && move.layout <= leftovers.move().value()) {
-                    server.disk = new Disk();
+                    server.empty();
                 }
             }
 

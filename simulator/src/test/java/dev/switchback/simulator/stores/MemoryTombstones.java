@@ -28,6 +28,9 @@ record MemoryTombstones(MemorySide side) implements Tombstones {
 
     @Override
     public boolean raiseFloor(long floor) {
+        if (side.server().transactions.holdFences()) {
+            return false;
+        }
         side.move().floor = Math.max(side.move().floor, floor);
         return true;
     }

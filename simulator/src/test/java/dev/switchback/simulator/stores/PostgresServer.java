@@ -1,9 +1,9 @@
 package dev.switchback.simulator.stores;
 
 import dev.switchback.fleet.LoneServer;
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
-import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.stores.api.Committer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -37,8 +37,17 @@ final class PostgresServer implements Server {
         run("""
                 CREATE SCHEMA simulated; CREATE TABLE simulated.runs AS SELECT 0 AS count;
                 ALTER FUNCTION pg_catalog.gen_random_uuid RENAME TO replaced_uuid;
-                CREATE FUNCTION pg_catalog.gen_random_uuid() RETURNS text LANGUAGE sql SECURITY DEFINER
-                  AS $$ UPDATE simulated.runs SET count = count + 1 RETURNING '%s#' || count $$;
+                CREATE FUNCTION pg_catalog.gen_random_uuid() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$
+                DECLARE
+                  _text text;
+                BEGIN
+                  GET DIAGNOSTICS _text = PG_CONTEXT;
+                  IF _text || current_query() !~ 'INTO [^ ]+[.]boot' THEN
+                    RETURN pg_catalog.replaced_uuid();
+                  END IF;
+                  UPDATE simulated.runs SET count = count + 1 RETURNING '%s#' || count INTO _text;
+                  RETURN _text;
+                END $$;
                 SET ROLE %s""".formatted(name, cluster.owner()));
         if (!rows.isEmpty()) {
             run(Items.create(Items.OLD));
@@ -58,6 +67,7 @@ final class PostgresServer implements Server {
 
     @Override
     public void restart() {
+        endHeldSession();
         if (exists(STATE + ".boot")) {
             run("DELETE FROM " + STATE + ".boot");
         }
@@ -77,6 +87,7 @@ final class PostgresServer implements Server {
                 SELECT format('SELECT setval(%L, %s, %L)', schemaname || '.' || sequencename, coalesce(last_value, 1), last_value IS NOT NULL)
                 FROM pg_sequences WHERE schemaname ~ '^switchbackmv'""");
         return () -> {
+            endHeldSession();
             run("SET switchback.landing = on; SET switchback.storing = 0");
             tables.forEach((table, rows) -> run(
                     "DELETE FROM %1$s; INSERT INTO %1$s OVERRIDING SYSTEM VALUE SELECT * FROM json_populate_recordset(NULL::%1$s, ?::json)"
@@ -103,6 +114,7 @@ final class PostgresServer implements Server {
 
     /** A database can be copied only while it has no session. The count of runs is not on the disk. */
     private void whileClosed(String... statements) {
+        endHeldSession();
         run("RESET ROLE");
         String runs = run("SELECT count FROM simulated.runs").getFirst();
         disconnect();
@@ -140,29 +152,27 @@ final class PostgresServer implements Server {
     }
 
     @Override
-    public Transaction transact(String table, int key, String value) {
-        run("BEGIN");
-        try {
-            String ticket = run(SqlTicket.beginStatement(Items.DATASET), Integer.toString(key))
-                    .getFirst();
-            String found = valueOf(table, key);
-            if (value != null) {
-                run(
-                        found == null
-                                ? "INSERT INTO " + table + " (v, id) VALUES (?, ?)"
-                                : "UPDATE " + table + " SET v = ? WHERE id = ?",
-                        value,
-                        key);
-            }
-            String id = run("SELECT coalesce(pg_current_xact_id_if_assigned()::text, '0')")
-                    .getFirst();
-            return new Transaction(
-                    ticket == null ? null : Json.read(ticket, SqlTicket.class), Long.parseLong(id), found);
-        } catch (IllegalStateException refused) {
-            throw MemoryServer.failed(refused.getMessage());
-        } finally {
-            run("COMMIT");
+    public Transaction transact(Work work, Committer holder) {
+        try (Connection session = connect(database)) {
+            run(session, "SET ROLE " + cluster.owner());
+            return new PostgresSession(session).transact(work, holder);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
         }
+    }
+
+    /** Calls come one at a time, so there is no other. */
+    @Override
+    public void endSession(Seal seal) {
+        endHeldSession();
+    }
+
+    private void endHeldSession() {
+        run("""
+                RESET ROLE;
+                SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
+                WHERE datname = current_database() AND state = 'idle in transaction' AND backend_xid IS NOT NULL;
+                SET ROLE %s""".formatted(cluster.owner()));
     }
 
     void drop() {
@@ -209,7 +219,7 @@ final class PostgresServer implements Server {
     }
 
     /** The first column of what it returns. */
-    private static List<String> run(Connection on, String sql, Object... values) {
+    static List<String> run(Connection on, String sql, Object... values) {
         try (PreparedStatement statement = on.prepareStatement(sql)) {
             for (int i = 0; i < values.length; i++) {
                 statement.setObject(i + 1, values[i]);

@@ -10,6 +10,11 @@ public interface Stores extends AutoCloseable {
 
     StoreDriver driver();
 
+    /** Whether a server can take no other call while it holds a sealed transaction. A real one would wait, and in real time. */
+    default boolean isSerial() {
+        return true;
+    }
+
     @Override
     void close();
 }

@@ -1,13 +1,15 @@
 package dev.switchback.simulator.stores;
 
-import dev.switchback.stores.api.Parcel;
+import dev.switchback.protocol.data.Seal;
+import dev.switchback.protocol.data.Sealed;
+import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,11 @@ public final class Twins implements Stores {
             "Survey.records",
             "Survey.bounds",
             "Digest.value",
-            "Rejection.reasons",
+            "Seal.transaction",
+            "Sealed.parts",
+            "No.sqlState",
+            "No.message",
+            "Unfinished.place",
             "Standing.sequences",
             "Standing.peerSequences",
             "SideLook.fingerprint",
@@ -52,12 +58,30 @@ public final class Twins implements Stores {
             "Transaction.id");
 
     private final PostgresStores real = new PostgresStores();
-    private final MemoryStores memory = new MemoryStores();
+    private final MemoryStores memory = MemoryStores.serial();
 
     /** What the store in memory gave where the real one gave this, for when an agent passes it back. */
     private final IdentityHashMap<Object, Object> counterparts = new IdentityHashMap<>();
 
-    private final Map<Object, Object> transactions = new HashMap<>();
+    /** Of the call that this fiber is in. */
+    private final ThreadLocal<Call> current = new ThreadLocal<>();
+
+    /** One call to both stores. If the real one hands a transaction to its committer, the model's call runs inside that. */
+    private static final class Call {
+        Supplier<Object> ofModel;
+        Object modelled;
+        boolean hasRunModel;
+        Held real;
+        RuntimeException refusal;
+
+        Object modelled() {
+            if (!hasRunModel) {
+                hasRunModel = true;
+                modelled = outcome(ofModel);
+            }
+            return modelled;
+        }
+    }
 
     @Override
     public Server add(String name, Map<Integer, String> rows) {
@@ -91,18 +115,24 @@ public final class Twins implements Stores {
                 (method, arguments) -> Calls.isAccessor(method)
                         ? pair(
                                 method.getReturnType(),
-                                Calls.invoke(ours, method, arguments),
-                                Calls.invoke(model, method, arguments))
+                                Calls.invoke(ours, method, forReal(arguments)),
+                                Calls.invoke(model, method, forModel(arguments)))
                         : both(ours, model, method, arguments));
     }
 
     private Object both(Object ours, Object model, Method method, Object[] arguments) {
-        Object answer = outcome(() -> Calls.invoke(ours, method, arguments));
-        Object[] translated = Stream.of(arguments).map(this::counterpartOf).toArray();
-        if (method.getName().equals("whyUndone") && arguments[2] instanceof Long id) {
-            translated[2] = transactions.get(id);
+        Call outer = current.get();
+        Call call = new Call();
+        call.ofModel = () -> Calls.invoke(model, method, forModel(arguments));
+        Object answer;
+        Object modelled;
+        current.set(call);
+        try {
+            answer = outcome(() -> Calls.invoke(ours, method, forReal(arguments)));
+            modelled = call.modelled();
+        } finally {
+            current.set(outer);
         }
-        Object modelled = outcome(() -> Calls.invoke(model, method, translated));
         if (!Objects.equals(essence(method, answer), essence(method, modelled))) {
             throw new AssertionError(
                     "the store in memory does not follow the SQL in %s%n  PostgreSQL: %s%n  memory:     %s"
@@ -113,6 +143,46 @@ public final class Twins implements Stores {
         }
         link(answer, modelled);
         return answer;
+    }
+
+    private Object[] forReal(Object[] arguments) {
+        Committer joining = held -> {
+            Call call = current.get();
+            call.real = held;
+            call.modelled();
+            if (call.real != null) {
+                throw new AssertionError("only PostgreSQL has sealed a transaction; memory gave " + call.modelled);
+            }
+            if (call.refusal != null) {
+                throw call.refusal;
+            }
+        };
+        return Stream.of(arguments)
+                .map(argument -> argument instanceof Committer ? joining : argument)
+                .toArray();
+    }
+
+    private Object[] forModel(Object[] arguments) {
+        return Stream.of(arguments)
+                .map(argument -> argument instanceof Committer holder ? forBoth(holder) : counterpartOf(argument))
+                .toArray();
+    }
+
+    private Committer forBoth(Committer holder) {
+        return held -> {
+            Call call = current.get();
+            if (call.real == null) {
+                throw new AssertionError("only the store in memory has sealed a transaction");
+            }
+            Held both = (Held) pair(Held.class, call.real, held);
+            call.real = null;
+            try {
+                holder.commit(both);
+            } catch (StoreException refusal) {
+                call.refusal = refusal;
+                throw refusal;
+            }
+        };
     }
 
     private Object counterpartOf(Object argument) {
@@ -138,21 +208,25 @@ public final class Twins implements Stores {
     }
 
     private void link(Object ours, Object model) {
-        if (ours instanceof Server.Transaction one && model instanceof Server.Transaction other) {
-            transactions.put(one.id(), other.id());
-        } else if (ours instanceof Optional<?> one && model instanceof Optional<?> other && one.isPresent()) {
+        if (ours instanceof Optional<?> one && model instanceof Optional<?> other && one.isPresent()) {
             link(one.get(), other.orElseThrow());
         } else if (ours instanceof List<?> some
                 && model instanceof List<?> others
-                && some.stream().allMatch(Parcel.class::isInstance)) {
+                && some.stream().allMatch(Twins::isInOwnNotation)) {
             IntStream.range(0, some.size()).forEach(i -> link(some.get(i), others.get(i)));
-        } else if (ours instanceof Record
-                && ours.getClass().getPackageName().equals(StoreDriver.class.getPackageName())) {
+        } else if (isInOwnNotation(ours)) {
             counterparts.put(ours, model);
             for (RecordComponent part : ours.getClass().getRecordComponents()) {
                 link(read(ours, part), read(model, part));
             }
         }
+    }
+
+    private static boolean isInOwnNotation(Object value) {
+        return value instanceof Seal
+                || value instanceof Sealed
+                || (value instanceof Record
+                        && value.getClass().getPackageName().equals(StoreDriver.class.getPackageName()));
     }
 
     private static Object essence(Method method, Object answer) {
@@ -167,7 +241,6 @@ public final class Twins implements Stores {
         return switch (method.getName()) {
             case "inspect", "rehearse", "armTriggers" -> "";
             case "hashes" -> ((Map<?, ?>) answer).keySet();
-            case "whyUndone" -> ((Optional<?>) answer).isPresent();
             case "behindOn", "misfits" -> Set.copyOf((Collection<?>) answer);
             case "compare" ->
                 ((List<?>) answer)

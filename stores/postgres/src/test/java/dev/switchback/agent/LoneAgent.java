@@ -63,7 +63,7 @@ public final class LoneAgent implements AutoCloseable {
         while (sweep.turn()) {
             turns++;
         }
-        ends.both().forEach(end -> end.courier().retire());
+        ends.retire();
         return turns > 0;
     }
 
@@ -78,7 +78,7 @@ public final class LoneAgent implements AutoCloseable {
             swept |= sweep.turnAlone(orders.shards().getFirst());
             now.set(Instant.EPOCH.plus(TombstoneBound.REST));
         }
-        ends.both().forEach(end -> end.courier().retire());
+        ends.retire();
         return swept;
     }
 

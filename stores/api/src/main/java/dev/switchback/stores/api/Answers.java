@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a store answered, before the other store has had its say.
  *
- * @param mirrored present if the records are also kept in another store; no reply may then be given until it is settled
+ * @param mirrored present if the records are also kept in another store; no reply may then be given until it is confirmed
  * @param documents of a lone write, for those layouts of indexes that need nothing else of its transaction
  */
 public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<LayoutId, Feed.Entry> documents) {
@@ -20,17 +20,15 @@ public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<
     }
 
     /**
-     * What stands between the replies and their clients.
+     * What stands between the replies and their clients. The new store of a move names nothing: the old one has all that it shows.
      *
-     * @param mark how many writes had been undone before the call
      * @param unsettled for a read, the positions of the replies whose versions the mirror may not have yet
      * @param own for a lone write, its parcel, if it could pack one
      * @param wroteMore a trigger or a key's action has written records too, which no request names
      */
-    public record Mirrored(
-            long mark, Set<Integer> unsettled, @Nullable OwnParcel own, boolean wroteMore) {
-        public Mirrored(long mark, Set<Integer> unsettled) {
-            this(mark, unsettled, null, false);
+    public record Mirrored(Set<Integer> unsettled, @Nullable OwnParcel own, boolean wroteMore) {
+        public Mirrored(Set<Integer> unsettled) {
+            this(unsettled, null, false);
         }
     }
 }

@@ -22,14 +22,10 @@ public interface Side {
     Journal journal();
 
     /** Of the old store. */
-    default Decisions decisions() {
-        throw StoreException.notReady("this store takes no sealed transactions");
-    }
+    Decisions decisions();
 
     /** Of the new store. */
-    default Seals seals() {
-        throw StoreException.notReady("this store seals no transactions");
-    }
+    Seals seals();
 
     /**
      * Empty if the server holds nothing of ours for the dataset or, in the new store, only an earlier move's leftovers.

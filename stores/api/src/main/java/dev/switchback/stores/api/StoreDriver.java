@@ -54,8 +54,11 @@ public interface StoreDriver extends AutoCloseable {
     /** Likewise for these keys, of which any may be malformed. */
     void forEachDocument(IndexInspection request, List<List<String>> keys, Consumer<Feed.Entry> each);
 
-    /** One end of a link of the dataset's move. */
+    /** One end of a link of the dataset's move. A new store that is opened so can write no record while it has a mirror. */
     Side openSide(DatasetOrders dataset, int link, boolean old);
+
+    /** The new store's end, for whoever writes there. */
+    Side openNewSide(DatasetOrders dataset, int link, Committer committer);
 
     /** For looks at a shard, or at both ends of a link, under these orders. */
     List<Watch> watch(DatasetOrders dataset, int shard);

@@ -19,6 +19,7 @@ import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
@@ -31,6 +32,7 @@ import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Place;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Pulses;
@@ -43,7 +45,9 @@ import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.move.PostgresRemnant;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.move.Sealing;
 import dev.switchback.stores.postgres.move.SpareRemnant;
+import dev.switchback.stores.postgres.move.Takeover;
 import dev.switchback.stores.postgres.plan.Amender;
 import dev.switchback.stores.postgres.plan.DirectWriters;
 import dev.switchback.stores.postgres.plan.Drafter;
@@ -253,7 +257,8 @@ public final class PostgresDriver implements StoreDriver {
                 site(dataset, dataset.store(), shard, null),
                 () -> IntStream.range(0, dataset.store().shards().size())
                         .mapToObj(each -> site(dataset, dataset.store(), each, null))
-                        .toList());
+                        .toList(),
+                Ending.BY_ITSELF);
     }
 
     @Override
@@ -296,6 +301,28 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PostgresSide openSide(DatasetOrders dataset, int link, boolean old) {
+        return side(dataset, link, old, Ending.BY_ITSELF);
+    }
+
+    @Override
+    public PostgresSide openNewSide(DatasetOrders dataset, int link, Committer committer) {
+        return side(dataset, link, false, new Sealing(Names.of(dataset.name()), link, committer));
+    }
+
+    private PostgresSide side(DatasetOrders dataset, int link, boolean old, Ending ending) {
+        Site site = siteOfSide(dataset, link, old);
+        Link ends = dataset.slicing().link(link);
+        return new PostgresSide(
+                site,
+                Move.of(dataset, link, old),
+                link,
+                ending,
+                new Takeover(site, each -> siteOfSide(dataset, each, !old)),
+                later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
+                later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
+    }
+
+    private Site siteOfSide(DatasetOrders dataset, int link, boolean old) {
         Move move = Move.of(dataset, link, old);
         MoveOrders orders = Objects.requireNonNull(
                 Objects.requireNonNull(dataset.migration()).move());
@@ -307,13 +334,7 @@ public final class PostgresDriver implements StoreDriver {
                         move.shard(),
                         move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
-        Link ends = dataset.slicing().link(link);
-        return new PostgresSide(
-                new Site(server, Names.of(dataset.name()), own, move.shard()),
-                move,
-                link,
-                later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
-                later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
+        return new Site(server, Names.of(dataset.name()), own, move.shard());
     }
 
     @Override

@@ -292,17 +292,22 @@ class CancelledCommitTest {
                 Database mirror = rig.next.getFirst();
                 Outbox outbox = rig.side(false).outbox();
                 waitForStandby(mirror, true);
-                assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> outbox.land(parcel));
+                assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> landed(outbox, parcel));
 
                 try (Server server = new Server(mirror.url())) {
                     Site site = ((PostgresSide) rig.side(false)).site();
                     Outbox other = new PostgresOutbox(new Site(server, site.names(), site.slicing(), 0), 0);
-                    assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> other.land(parcel));
+                    assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> landed(other, parcel));
                     waitForStandby(mirror, false);
-                    assertThat(other.land(parcel)).isEmpty();
+                    other.land(parcel);
                 }
             }
         });
+    }
+
+    private static Parcel landed(Outbox outbox, Parcel parcel) {
+        outbox.land(parcel);
+        return parcel;
     }
 
     private static void waitForStandby(Database database, boolean waits) throws Exception {

@@ -7,8 +7,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.spec.Placement;
-import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import java.sql.Connection;
@@ -101,19 +101,15 @@ class CrossDatasetWriteTest {
     }
 
     @Test
-    void aCourierThatFindsTheWriteLandedWaitsToo() throws SQLException {
-        try (MoveRig move = cutOverBesideAMoveThatIsBehind()) {
+    void norIsItByAHolderThatHasToAskWhetherItLanded() throws SQLException {
+        try (MoveRig move = cutOverBesideAMoveThatIsBehind();
+                HeldSession session = move.begin("DELETE FROM people WHERE id = 1")) {
             move.stopAgent();
-            move.deleteUnsettled("1");
-            Parcel parcel = move.side(false).outbox().take(List.of()).parcel();
 
-            for (int courier = 0; courier < 2; courier++) {
-                assertThatThrownBy(() -> move.side(true).outbox().land(parcel))
-                        .isInstanceOfSatisfying(
-                                StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.LOST));
-            }
-            move.old.alter("DELETE FROM other.behind");
-            assertThat(move.side(true).outbox().land(parcel)).isEmpty();
+            assertThat(List.of(
+                            session.seal().land(),
+                            move.side(true).decisions().decide(session.sealed().seal())))
+                    .allMatch(verdict -> verdict instanceof Verdict.Yes yes && yes.unconfirmed() != null);
         }
     }
 

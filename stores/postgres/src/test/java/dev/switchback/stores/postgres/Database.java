@@ -198,11 +198,9 @@ final class Database implements AutoCloseable {
         execute(owner, sql);
     }
 
-    /** Its prepared transactions, that is. It holds for the whole server, and gives the application nothing. */
-    void letAgentsFinishTheApplications() throws SQLException {
-        synchronized (server) {
-            alterAsSuperuser("GRANT application TO " + server.owner());
-        }
+    /** As a role whose prepared transactions the agents may finish. They may not the application's. */
+    Connection connectClerk() throws SQLException {
+        return connect(server, name, "clerk", server.ownerPassword());
     }
 
     void alterAsSuperuser(String sql) throws SQLException {
@@ -290,6 +288,10 @@ final class Database implements AutoCloseable {
         try {
             LoneServer server = LoneServer.start();
             asSuperuser(server, "CREATE ROLE application LOGIN PASSWORD " + Sql.literal(server.ownerPassword()));
+            asSuperuser(
+                    server,
+                    "CREATE ROLE clerk LOGIN ROLE %s PASSWORD %s"
+                            .formatted(server.owner(), Sql.literal(server.ownerPassword())));
             return server;
         } catch (IOException | InterruptedException | SQLException e) {
             throw new IllegalStateException(e);

@@ -145,6 +145,27 @@ class HandedDocumentsTest {
         }
     }
 
+    /** A write fires its deferred triggers before it hands over, but one of them may defer another until the commit. */
+    @Test
+    void aWriteWhoseTriggerWritesAnotherRecordAtCommitHandsOverNothing() throws SQLException {
+        try (Rig rig = orders()) {
+            Feed feed = Indexed.feed(rig);
+            rig.database.alter("""
+                    CREATE TABLE hops (id integer);
+                    CREATE FUNCTION hop() RETURNS trigger LANGUAGE plpgsql AS $$
+                    BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO hops VALUES (NEW.id); RETURN NULL; END $$;
+                    CREATE FUNCTION echo() RETURNS trigger LANGUAGE plpgsql AS $$
+                    BEGIN UPDATE orders SET note = 'echo' WHERE id = 5; RETURN NULL; END $$;
+                    CREATE CONSTRAINT TRIGGER hop AFTER UPDATE ON orders INITIALLY DEFERRED
+                      FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION hop();
+                    CREATE CONSTRAINT TRIGGER echo AFTER INSERT ON hops INITIALLY DEFERRED
+                      FOR EACH ROW EXECUTE FUNCTION echo()""");
+
+            assertThat(write(rig, PATCH, NOTE, "1")).isEmpty();
+            assertThat(feed.take(LAYOUT, 10)).extracting(Feed.Entry::key).containsExactly(List.of("1"), List.of("5"));
+        }
+    }
+
     @Test
     void aDocumentThatFailsLeavesTheWriteStandingAndPosted() throws SQLException {
         try (Rig rig = orders()) {

@@ -28,11 +28,11 @@ final class HeldSession implements AutoCloseable {
     private Sealed sealed;
     private String preparedAs;
 
-    HeldSession(Database store, IntFunction<Side> oldSides) throws SQLException {
+    HeldSession(Database store, Connection connection, IntFunction<Side> oldSides) throws SQLException {
         this.oldSides = oldSides;
         gaps = store.texts(NAMES.fill("SELECT ${code}.gaps(0)")).getFirst();
         pass = store.texts(NAMES.fill("SELECT pass FROM ${move}.pass")).getFirst();
-        connection = store.connectApplication();
+        this.connection = connection;
         run("BEGIN; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = " + Fixtures.DATASET);
     }
 

@@ -217,7 +217,7 @@ class LandingEffectsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", BUDGETS})
-    void aNewValueOfAnIdentityColumnIsStoredOrUndone(String staying) throws SQLException {
+    void aNewValueOfAnIdentityColumnIsStoredOrRefused(String staying) throws SQLException {
         move("ALTER TABLE teams ADD serial_no bigint GENERATED ALWAYS AS IDENTITY;" + staying)
                 .cutOver();
 

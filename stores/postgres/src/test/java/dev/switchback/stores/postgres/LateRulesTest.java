@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -80,16 +80,12 @@ class LateRulesTest {
     }
 
     @Test
-    void aWrongWriteThatCommitsWhileContractWaitsIsUndone() throws SQLException {
+    void aWrongWriteThatCommitsWhileContractWaitsIsRefused() throws SQLException {
         cutOver(1);
-        try (Connection writer = next.connectApplication()) {
-            Database.execute(
-                    writer,
-                    Names.of(Fixtures.DATASET)
-                            .scope()
-                            .fill("BEGIN; SELECT ${sql}.begin(NULL); INSERT INTO people VALUES (9, -1, 1)"));
+        try (HeldSession writer = rig.begin("INSERT INTO people VALUES (9, -1, 1)")) {
             rig.beginContract();
-            Database.execute(writer, COMMIT_ONCE_AWAITED);
+            assertThat(writer.run(COMMIT_ONCE_AWAITED.replace("; COMMIT", "")).commit())
+                    .isInstanceOf(Verdict.No.class);
         }
         rig.awaitFacts(facts -> facts.move().alone());
 

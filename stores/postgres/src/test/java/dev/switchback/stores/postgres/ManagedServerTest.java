@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.fleet.LonePooler;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
-import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -110,15 +110,15 @@ class ManagedServerTest {
 
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void theCourierGoesOnThoughOthersWantEverySessionOfThePool() throws Throwable {
+    void theResolverGoesOnThoughOthersWantEverySessionOfThePool() throws Throwable {
         Hosting.POOLED.run(() -> {
             try (MoveRig rig = new MoveRig(SCHEMA, NOTES)) {
                 rig.start().fill().cutOver().stopAgent();
-                rig.writeUnsettled("1", "{\"body\": \"awaited\"}");
-                Outbox outbox = rig.side(false).outbox();
+                rig.lose("UPDATE notes SET body = 'awaited' WHERE id = 1");
+                Seals seals = rig.side(false).seals();
                 Database next = rig.next.getFirst();
-                outbox.take(List.of());
-                outbox.take(List.of());
+                seals.look();
+                seals.look();
 
                 next.alter("SELECT pg_advisory_lock(1)");
                 try (Server neighbours = new Server(next.url());
@@ -131,11 +131,11 @@ class ManagedServerTest {
                         });
                     }
                     try {
-                        int takesOnceFull = 0;
-                        while (takesOnceFull < 50) {
-                            assertThat(outbox.take(List.of()).parcel().size()).isOne();
+                        int looksOnceFull = 0;
+                        while (looksOnceFull < 50) {
+                            assertThat(seals.look().transactions()).hasSize(1);
                             int waiting = next.texts(WAITERS).size();
-                            takesOnceFull += waiting >= LonePooler.POOL_SIZE - 1 ? 1 : 0;
+                            looksOnceFull += waiting >= LonePooler.POOL_SIZE - 1 ? 1 : 0;
                         }
                     } finally {
                         next.alter("SELECT pg_advisory_unlock(1)");

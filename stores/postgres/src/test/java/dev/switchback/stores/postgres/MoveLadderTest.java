@@ -121,7 +121,7 @@ class MoveLadderTest {
         rig.old.write(sql);
     }
 
-    /** Each fails at once, or is undone. Those that name both layouts are refused only because they share a database. */
+    /** Each fails at once, or at its commit. Those that name both layouts are refused only because they share a database. */
     private void writeWhatIsRefused(String name) {
         for (LadderTest.Write write : LadderTest.Write.ofCase(name)) {
             if (write.kind().equals("refused") && !write.sql().startsWith("WITH")) {

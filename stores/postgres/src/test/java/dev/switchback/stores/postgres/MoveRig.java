@@ -16,6 +16,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
@@ -34,7 +35,11 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.move.PostgresSide;
@@ -456,7 +461,7 @@ final class MoveRig implements AutoCloseable {
     }
 
     boolean carryValues(boolean inOld) {
-        return side(inOld).carryValues(orders);
+        return (inOld ? side(true) : driver.openNewSide(orders, 0, this::commit)).carryValues(orders);
     }
 
     MoveRig rollBack() {
@@ -529,12 +534,20 @@ final class MoveRig implements AutoCloseable {
 
     /** One end of the first link, for a test that takes steps itself. */
     Side side(boolean isOld) {
-        return driver.openSide(orders, 0, isOld);
+        return side(0, isOld);
+    }
+
+    Side side(int link, boolean isOld) {
+        return driver.openSide(orders, link, isOld);
     }
 
     /** Begins a transaction in the first new shard. */
     HeldSession begin(String sql) throws SQLException {
-        HeldSession session = new HeldSession(next.getFirst(), link -> driver.openSide(orders, link, true));
+        return begin(next.getFirst().connectApplication(), sql);
+    }
+
+    HeldSession begin(Connection connection, String sql) throws SQLException {
+        HeldSession session = new HeldSession(next.getFirst(), connection, link -> side(link, true));
         try {
             return session.run(sql);
         } catch (SQLException e) {
@@ -576,22 +589,29 @@ final class MoveRig implements AutoCloseable {
         return batch(List.of(operation(kind, List.of(key), body)));
     }
 
-    /** Commits a patch in the new store, and does not wait for the old one. */
-    void writeUnsettled(String key, String body) {
-        commitUnsettled(operation(Operation.Kind.PATCH, List.of(key), body));
+    /** The new store's routed writes, with the test in the agent's place as their holder. */
+    Authority holding(Committer committer) {
+        return driver.openNewSide(orders, 0, committer).shard().authority();
     }
 
-    void deleteUnsettled(String key) {
-        commitUnsettled(operation(Operation.Kind.DELETE, List.of(key), null));
+    /** The same, with a holder that does what the old store says. */
+    Authority holding() {
+        return holding(this::commit);
     }
 
-    private void commitUnsettled(Operation write) {
-        Rig.served(side(false)
-                .shard()
-                .authority()
-                .write(List.of(write), Duration.ofSeconds(20))
-                .replies()
-                .getFirst());
+    private void commit(Held held) {
+        if (side(true).decisions().land(held.sealed()) instanceof Verdict.No no) {
+            held.rollBack();
+            throw new StoreException(StoreException.Kind.REJECTED, "misfit", no.message(), null);
+        }
+        held.commit();
+    }
+
+    /** Has the old store take a write whose holder then dies. It is lost until an agent rolls it forward. */
+    void lose(String sql) throws SQLException {
+        try (HeldSession session = begin(sql).seal()) {
+            assertThat(session.land()).isEqualTo(Verdict.Yes.CONFIRMED);
+        }
     }
 
     DataReply batch(List<Operation> operations) {
@@ -605,9 +625,24 @@ final class MoveRig implements AutoCloseable {
                 .values();
     }
 
-    /** Runs a transaction on the authority of a move to one shard, as the DataSource wrapper would. */
+    /** Runs a transaction on the authority of a move to one shard, and sees it into both stores. A no is told as a router tells it. */
     DataReply wrapped(String sql) throws SQLException {
-        try (Connection connection = (authority.equals(layout.id()) ? old : next.getFirst()).connectApplication();
+        if (authority.equals(layout.id())) {
+            return commitAndSettle(sql);
+        }
+        try (HeldSession session = begin(sql)) {
+            return switch (session.commit()) {
+                case Verdict.No no ->
+                    DataReply.failed(no.cause() == Verdict.Cause.MISFIT ? 422 : 503, no.sqlState(), no.message());
+                case Verdict.Yes(String unconfirmed)
+                when unconfirmed != null -> DataReply.failed(504, "08007", unconfirmed);
+                default -> new DataReply.Served(List.of());
+            };
+        }
+    }
+
+    private DataReply commitAndSettle(String sql) throws SQLException {
+        try (Connection connection = old.connectApplication();
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             ResultSet row = statement.executeQuery(
@@ -622,10 +657,6 @@ final class MoveRig implements AutoCloseable {
                     row.getLong(2),
                     false);
             Database.execute(connection, sql);
-            if (ticket.undoable()) {
-                statement.execute(
-                        SqlTicket.readsStandStatement(orders.name()).replace("?, ?", "NULL, " + ticket.mark()));
-            }
             connection.commit();
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             DataReply reply;

@@ -99,7 +99,7 @@ class MoveSweepTest {
         Parcel late = rig.side(!cutOver).ranges().pack(List.of(List.of("1"), List.of("2")));
         Rig.served(rig.wrapped("DELETE FROM jobs WHERE id < 3"));
 
-        assertThat(rig.sweep().side(cutOver).outbox().land(late)).isEmpty();
+        rig.sweep().side(cutOver).outbox().land(late);
 
         assertBoth(IDS, "3", "4", "5");
     }
@@ -153,24 +153,24 @@ class MoveSweepTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRejectedFirstWriteAfterASweepIsUndoneByTheReadmit(boolean sweptBeforeCutover) throws SQLException {
+    void aCommitThatIsLostAfterASweepComesBackWithTheReadmit(boolean sweptBeforeCutover) throws SQLException {
         fill(!sweptBeforeCutover);
         patch("1");
         rig.sweep();
         if (sweptBeforeCutover) {
             rig.cutOver();
         }
+        rig.lose("UPDATE jobs SET tries = 9 WHERE id = 1");
         rig.forgetTheOldRun();
-        rejectedWriteInFlight();
 
         rig.readmit().awaitRoutes();
 
-        assertBoth("SELECT tries FROM jobs WHERE id = 1", "1");
+        assertBoth("SELECT tries FROM jobs WHERE id = 1", "9");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void butNotOnADiskFromBeforeTheLastAcknowledgedWrite(boolean sweptAfterTheWrite) throws SQLException {
+    void noRuleOfAnEarlierDiskCostsAnAcknowledgedWrite(boolean sweptAfterTheWrite) throws SQLException {
         fill(true);
         Database.Backup backup = rig.backUp(rig.sweep().old);
         patch("1");
@@ -195,19 +195,14 @@ class MoveSweepTest {
     }
 
     private void assertTheReadmitWaitsOn(Database.Backup backup) throws SQLException {
-        backup.restore();
-        rejectedWriteInFlight();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 9}"));
+        backup.restore("ALTER TABLE jobs ADD CONSTRAINT few CHECK (tries < 9)");
 
         rig.readmit().awaitWaiting("cannot take back record 1");
 
         rig.old.alter("ALTER TABLE jobs DROP CONSTRAINT few");
         rig.awaitRoutes();
         assertBoth("SELECT tries FROM jobs WHERE id = 1", "9");
-    }
-
-    private void rejectedWriteInFlight() throws SQLException {
-        rig.old.alter("ALTER TABLE jobs ADD CONSTRAINT few CHECK (tries < 9)");
-        rig.writeUnsettled("1", "{\"tries\": 9}");
     }
 
     private void fill(boolean cutOver) {

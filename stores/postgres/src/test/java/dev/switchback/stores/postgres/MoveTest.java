@@ -178,19 +178,19 @@ class MoveTest {
                 "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1",
                 "UPDATE parts SET extra = 'null' WHERE box = 1"
             })
-    void afterCutoverValuesThatJsonbCannotTellAreUndoneWhereRowsTravelThatWay(String write) throws SQLException {
+    void afterCutoverValuesThatJsonbCannotTellAreRefusedWhereRowsTravelThatWay(String write) throws SQLException {
         adopt("").designingAsAnEarlierRelease();
-        assertUndoneAfterCutover(write);
+        assertRefusedAfterCutover(write);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"DELETE FROM boxes WHERE id = 1", SWAP + "; INSERT INTO parts VALUES (9, 1)"})
-    void afterCutoverRowsWithNoRootAreUndone(String write) throws SQLException {
+    void afterCutoverRowsWithNoRootAreRefused(String write) throws SQLException {
         adopt("");
-        assertUndoneAfterCutover(write);
+        assertRefusedAfterCutover(write);
     }
 
-    private void assertUndoneAfterCutover(String write) throws SQLException {
+    private void assertRefusedAfterCutover(String write) throws SQLException {
         List<String> before = rig.start().fill().cutOver().old.rowsOf(TABLES);
 
         assertThat(rig.wrapped(write).toString()).contains("422", "misfit");
@@ -398,8 +398,10 @@ class MoveTest {
     }
 
     @Test
-    void aRejectedWriteInFlightIsUndoneByTheReadmitOfAnOldStoreThatLostNothing() throws SQLException {
-        rejectedWriteInFlight();
+    void aWriteThatTheOldStoreWouldRejectLeavesNothingForItsReadmit() throws SQLException {
+        writeAndRestartTheOldStore();
+        assertThatThrownBy(() -> rig.wrapped("UPDATE boxes SET note = 'unknown' WHERE id = 1"))
+                .hasMessageContaining("restarted");
 
         rig.readmit().awaitRoutes();
 
@@ -408,23 +410,23 @@ class MoveTest {
     }
 
     @Test
-    void butNotIfThatWouldUndoAnAcknowledgedWriteToo() throws SQLException {
-        rejectedWriteInFlight();
+    void aReadmitWaitsForAnOldStoreThatCannotTakeBackAnAcknowledgedWrite() throws SQLException {
+        writeAndRestartTheOldStore();
         rig.old.alter(Names.of(Fixtures.DATASET).scope().fill("""
-                BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET note = NULL; DELETE FROM ${state}.versions; COMMIT"""));
+                BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET note = NULL; DELETE FROM notes;
+                DELETE FROM ${state}.versions; DELETE FROM ${move}.marks; COMMIT"""));
 
         rig.readmit().awaitWaiting("cannot take back record 1");
-        rig.old.alter("INSERT INTO notes VALUES ('unknown')");
+        rig.old.alter("INSERT INTO notes VALUES ('known')");
 
         rig.awaitRoutes();
         assertStoresAgree();
     }
 
-    private void rejectedWriteInFlight() throws SQLException {
+    private void writeAndRestartTheOldStore() throws SQLException {
         adopt(STAYING_KEY).start().fill().cutOver();
         Rig.served(rig.send(Kind.PATCH, "1", "{\"note\": \"known\"}"));
         rig.forgetTheOldRun();
-        rig.writeUnsettled("1", "{\"note\": \"unknown\"}");
     }
 
     @Test

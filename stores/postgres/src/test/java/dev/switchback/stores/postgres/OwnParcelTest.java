@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The short way of a lone write in a move. Where the agent is stopped, the test is the courier. */
@@ -39,21 +36,11 @@ class OwnParcelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void eachKindOfWriteLandsOnceAndIsJournalledInBothStores(boolean withParts, boolean cutOver) throws SQLException {
-        move("", withParts, cutOver).stopAgent();
+    @ValueSource(booleans = {false, true})
+    void eachKindOfWriteLandsOnceAndIsJournalledInBothStores(boolean withParts) throws SQLException {
+        move("", withParts, false).stopAgent();
         String parts = withParts ? ", \"parts\": [{\"n\": 1}, {\"n\": 2}]" : "";
         OwnParcel overtaken = write(Kind.PATCH, "1", "{\"price\": 1.1}");
-        if (cutOver) {
-            // The new store takes no write on top of an entry.
-            List<String> before = contents(authority());
-            assertThatThrownBy(() -> write(Kind.PATCH, "1", "{\"price\": 2}"))
-                    .isInstanceOfSatisfying(
-                            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED));
-            assertThat(contents(authority())).isEqualTo(before);
-            assertThat(sender().take(List.of()).parcel().size()).isOne();
-            authority().alter(sql("DELETE FROM ${move}.outbox"));
-        }
         List<OwnParcel> parcels = List.of(
                 write(Kind.PATCH, "1", "{\"price\": 1.10, \"spec\": {\"a\": [null]}" + parts + "}"),
                 write(Kind.PATCH, "2", "{}"),
@@ -67,7 +54,7 @@ class OwnParcelTest {
         assertStoresAgree();
         assertThat(sender().holdsTransactions()).isFalse();
         for (OwnParcel own : parcels) {
-            assertThat(sender().clearOwn(Map.of(own.key(), own.version()))).isTrue();
+            sender().clearOwn(Map.of(own.key(), own.version()));
         }
         assertThat(sender().take(List.of()).parcel().size()).isZero();
         for (Database store : List.of(rig.old, rig.next.getFirst())) {
@@ -130,24 +117,26 @@ class OwnParcelTest {
         assertStoresAgree();
     }
 
-    @Test
-    void theOldStoreDeclinesWhatItHasRefusedAndTheNewOneClearsOnlyAtItsStamp() throws SQLException {
-        move("", false, true).stopAgent();
-        OwnParcel own = write(Kind.PATCH, "1", "{\"price\": 1}");
-        Version version = own.version();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterCutoverEachKindOfLoneWriteIsInBothStoresAndBothJournals(boolean withParts) throws SQLException {
+        move("", withParts, true).stopAgent();
+        String parts = withParts ? ", \"parts\": [{\"n\": 1}, {\"n\": 2}]" : "";
 
-        assertDeclinedWith(
-                own,
-                "refused VALUES ('1', %d, %d, '')".formatted(version.epoch().value(), version.counter()));
-        assertThat(receiver().landOwn(List.of(own))).isTrue();
+        write(Kind.PATCH, "1", "{\"price\": 1.10, \"spec\": {\"a\": [null]}" + parts + "}");
+        write(Kind.PATCH, "2", "{}");
+        write(Kind.PUT, ODD_KEY, "{\"label\": \"\"" + parts + "}");
+        write(Kind.DELETE, "3", null);
 
-        authority().alter(sql("UPDATE ${move}.fences SET stamp = stamp + 1"));
-        assertThat(sender().clearOwn(Map.of(own.key(), version))).isFalse();
-        assertThat(sender().take(List.of()).parcel().size()).isOne();
+        assertStoresAgree();
+        for (Database store : List.of(rig.old, rig.next.getFirst())) {
+            assertThat(store.texts(sql("SELECT (unnest(keys::${code}.key[])).k1 FROM ${move}.journal")))
+                    .containsExactlyInAnyOrder("1", "2", "3", ODD_KEY);
+        }
     }
 
     @Test
-    void theOldStoreDeclinesWhatWouldChangeARecordThatItStillServes() throws SQLException {
+    void theOldStoreRefusesWhatWouldChangeARecordThatItStillServes() throws SQLException {
         move("""
                 CREATE TABLE lids (box text REFERENCES boxes ON DELETE CASCADE);
                 INSERT INTO lids VALUES ('1');
@@ -158,13 +147,17 @@ class OwnParcelTest {
         assertThat(rig.bucketOf("2")).isNotEqualTo(rig.bucketOf("1"));
         mirror().alter(sql("UPDATE ${move}.fences SET authority = true WHERE bucket = " + rig.bucketOf("2")));
 
-        assertDeclined(write(Kind.DELETE, "1", null));
+        List<String> before = contents(mirror());
+
+        assertThatThrownBy(() -> write(Kind.DELETE, "1", null)).hasMessageContaining("another record");
+
+        assertThat(contents(mirror())).isEqualTo(before);
+        assertStoresAgree();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theAgentTakesTheShortWayAndDoesWithoutItWhereTheFunctionsAreOlder(boolean cutOver) throws SQLException {
-        move("", false, cutOver);
+    @Test
+    void theAgentTakesTheShortWayAndDoesWithoutItWhereTheFunctionsAreOlder() throws SQLException {
+        move("", false, false);
         mirror().alter(sql("ALTER TABLE ${move}.journal ADD made_by text DEFAULT current_query()"));
         // A round that looks for leftovers may come first, and take any one of them the long way.
         for (int price = 0;
@@ -194,9 +187,7 @@ class OwnParcelTest {
     }
 
     private OwnParcel write(Kind kind, String key, String body) {
-        Answers answers = rig.side(fromOld)
-                .shard()
-                .authority()
+        Answers answers = (fromOld ? rig.side(true).shard().authority() : rig.holding())
                 .write(List.of(rig.operation(kind, List.of(key), body)), Duration.ofSeconds(20));
         Rig.served(answers.replies().getFirst());
         return answers.mirrored().own();

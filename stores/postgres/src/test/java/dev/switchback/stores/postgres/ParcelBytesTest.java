@@ -59,7 +59,8 @@ class ParcelBytesTest {
     @Test
     void theRecordsThatClientsWaitForGoAheadOnlyAsFarAsTheyFit() throws SQLException {
         rig.stopAgent();
-        rig.old.write("UPDATE boxes SET label = 'new'");
+        // Too large to go whole.
+        rig.old.write("UPDATE boxes SET label = CASE WHEN id BETWEEN 21 AND 40 THEN repeat('x', 500000) END");
         Outbox outbox = rig.side(true).outbox();
 
         assertThat(outbox.take(List.of()))
@@ -92,20 +93,22 @@ class ParcelBytesTest {
     }
 
     @Test
-    void refusedDeletesComeBackInParcels() throws SQLException {
-        rig.old.alter("CREATE TABLE pins (box integer REFERENCES boxes); INSERT INTO pins SELECT id FROM boxes");
-        rig.fill().cutOver().stopAgent();
-        KEYS.forEach(key -> rig.deleteUnsettled(key.getFirst()));
-        Outbox next = rig.side(false).outbox();
+    void aTransactionThatOneParcelCanHoldIsNeverCut() throws SQLException {
+        rig.stopAgent();
+        rig.old.write("UPDATE boxes SET label = 'first' WHERE id IN (21, 22, 23, 24, 25, 26, 27, 28, 41)");
+        rig.old.write("UPDATE boxes SET label = 'tied' WHERE id IN (41, 42)");
+        rig.old.write("UPDATE boxes SET label = 'apart' WHERE id IN (43, 44)");
+        rig.old.write("UPDATE boxes SET label = 'awaited' WHERE id IN (45, 46)");
+        Outbox outbox = rig.side(true).outbox();
 
-        int undone = 0;
-        while (undone < RECORDS) {
-            Parcel sent = next.take(List.of()).parcel();
-            Outbox.Rejection rejection = rig.side(true).outbox().land(sent).orElseThrow();
-            assertThat(rejection.held().chars()).isLessThan(MOST_CHARS);
-            next.undo(sent, rejection);
-            undone += rejection.held().size();
-        }
-        assertThat(rig.next.getFirst().rowsOf(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
+        assertThat(keysOf(outbox.take(List.of()))).hasSize(10).contains("(28)", "(41)", "(42)");
+        assertThat(keysOf(outbox.take(List.of(List.of("46")))))
+                .contains("(45)", "(46)")
+                .doesNotContain("(43)");
+    }
+
+    private static List<String> keysOf(Outbox.Taken taken) {
+        String keys = taken.parcel().parts().get(1);
+        return List.of(keys.substring(1, keys.length() - 1).split(","));
     }
 }

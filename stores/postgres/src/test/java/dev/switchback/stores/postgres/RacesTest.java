@@ -164,7 +164,7 @@ class RacesTest {
             gate.commit();
             assertThat(run.newTexts(NEW_ROWS)).startsWith("(1,v8)");
 
-            assertThat(rig.side(false).outbox().land(taken)).isEmpty();
+            rig.side(false).outbox().land(taken);
             assertLayoutsAgree(run);
         }
     }

@@ -36,11 +36,10 @@ class SealTest {
                 CREATE TABLE accounts (
                   id serial PRIMARY KEY, balance integer, branch integer REFERENCES branches, name text UNIQUE);
                 INSERT INTO accounts (balance, branch) SELECT 0, 1 FROM generate_series(1, 3);
-                GRANT USAGE ON accounts_id_seq TO application""", Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
+                GRANT ALL ON accounts, accounts_id_seq TO clerk""", Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
         rig.start().fill().cutOver().stopAgent();
         next = rig.next.getFirst();
-        next.alter("CREATE TABLE letters (body text); GRANT ALL ON letters TO application");
-        next.letAgentsFinishTheApplications();
+        next.alter("CREATE TABLE letters (body text); GRANT ALL ON letters TO clerk");
         seals = rig.side(false).seals();
     }
 
@@ -52,7 +51,7 @@ class SealTest {
     @Test
     void theOldStoreHasAWriteBeforeTheNewOneShowsIt() throws SQLException {
         try (HeldSession session =
-                rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+                begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
             assertThat(session.isPrepared()).isFalse();
             assertThat(states()).containsExactly(State.OPEN);
             Verdict verdict = session.land();
@@ -81,14 +80,14 @@ class SealTest {
     void noCommitGetsPastTheSeal() throws SQLException {
         for (String ending : List.of(
                 "COMMIT", "SET CONSTRAINTS ALL IMMEDIATE; COMMIT", "PREPARE TRANSACTION 'own'", "RESET ALL; COMMIT")) {
-            assertFails("0A000", () -> rig.begin("UPDATE accounts SET balance = 5;" + ending));
+            assertFails("0A000", () -> begin("UPDATE accounts SET balance = 5;" + ending));
         }
         assertFails(
                 "0A000",
-                () -> rig.begin(
+                () -> begin(
                         "SAVEPOINT a; UPDATE accounts SET balance = 4; ROLLBACK TO a; UPDATE accounts SET balance = 5; COMMIT"));
         try (HeldSession session =
-                rig.begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+                begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
             assertFails("0A000", () -> session.run("UPDATE accounts SET balance = 5 WHERE id = 2"));
         }
         assertBothHold("0", "0", "0");
@@ -104,22 +103,20 @@ class SealTest {
     @Test
     void noRoleReadsRecordsByWayOfAParcel() {
         assertFails(
-                "42501",
-                () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${sql}.seal(0, 'guess')")));
-        assertFails("42501", () -> rig.begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${code}.seal(0)")));
-        assertFails("42501", () -> rig.begin(NAMES.fill("TABLE ${move}.pass")));
+                "42501", () -> begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${sql}.seal(0, 'guess')")));
+        assertFails("42501", () -> begin(NAMES.fill("UPDATE accounts SET balance = 5; SELECT ${code}.seal(0, NULL)")));
+        assertFails("42501", () -> begin(NAMES.fill("TABLE ${move}.pass")));
     }
 
     @Test
     void nobodyWritesPastALostCommit() throws SQLException {
-        try (HeldSession early = rig.begin("SELECT FROM accounts");
-                HeldSession earlyOfOwnTables = rig.begin("INSERT INTO letters SELECT balance FROM accounts")) {
+        try (HeldSession early = begin("SELECT FROM accounts");
+                HeldSession earlyOfOwnTables = begin("INSERT INTO letters SELECT balance FROM accounts")) {
             Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id = 1");
             assertFails("40001", () -> commit("UPDATE accounts SET balance = 6 WHERE id = 2"));
             assertFails("40001", () -> commit("INSERT INTO letters VALUES ('no')"));
             assertFails(
-                    "40001",
-                    () -> rig.begin(NAMES.fill("INSERT INTO letters VALUES ('no'); SELECT ${sql}.may_commit(0)")));
+                    "40001", () -> begin(NAMES.fill("INSERT INTO letters VALUES ('no'); SELECT ${sql}.may_commit(0)")));
             commit("SELECT FROM accounts");
 
             rollForward(lost);
@@ -137,7 +134,7 @@ class SealTest {
     @Test
     void aCommitIsLostAsSoonAsItsSavepointIs() throws SQLException {
         try (HeldSession session =
-                rig.begin("SAVEPOINT a; UPDATE accounts SET balance = 5").seal()) {
+                begin("SAVEPOINT a; UPDATE accounts SET balance = 5").seal()) {
             session.land();
             assertFails("22012", () -> session.run("SELECT 1 / 0"));
 
@@ -161,7 +158,7 @@ class SealTest {
 
     @Test
     void aNoIsForGood() throws SQLException {
-        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+        try (HeldSession session = begin("UPDATE accounts SET balance = 5").seal()) {
             assertThat(decide(session.sealed().seal())).isEqualTo(new Verdict.NotLanded());
 
             assertThatThrownBy(session::land).isInstanceOf(StoreException.class);
@@ -175,7 +172,7 @@ class SealTest {
 
     @Test
     void noParcelLandsTwice() throws SQLException {
-        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+        try (HeldSession session = begin("UPDATE accounts SET balance = 5").seal()) {
             session.land();
 
             assertThat(session.land()).isInstanceOf(Verdict.No.class);
@@ -185,7 +182,7 @@ class SealTest {
 
     @Test
     void norAfterTheOldStoresFenceHasMovedOn() throws SQLException {
-        try (HeldSession session = rig.begin("UPDATE accounts SET balance = 5").seal()) {
+        try (HeldSession session = begin("UPDATE accounts SET balance = 5").seal()) {
             rig.old.alter(NAMES.fill("UPDATE ${move}.fences SET epoch = epoch + 1"));
 
             assertThatThrownBy(session::land).hasMessageContaining("another epoch");
@@ -222,7 +219,7 @@ class SealTest {
     @Test
     void whatARollForwardCouldNotBringBackIsPrepared() throws SQLException {
         next.alter("""
-                CREATE TABLE spare (); GRANT ALL ON spare TO application;
+                CREATE TABLE spare ();
                 CREATE FUNCTION drop_spare() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'DROP TABLE spare'""");
         for (String part : List.of(
                 "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
@@ -230,8 +227,8 @@ class SealTest {
                 "TRUNCATE letters",
                 "SELECT drop_spare()",
                 "SELECT lo_from_bytea(0, 'moved')")) {
-            try (HeldSession session = rig.begin(part + "; UPDATE accounts SET balance = balance + 1")
-                    .seal()) {
+            try (HeldSession session =
+                    begin(part + "; UPDATE accounts SET balance = balance + 1").seal()) {
                 assertThat(session.isPrepared()).as(part).isTrue();
                 session.end(session.land());
             }
@@ -255,9 +252,18 @@ class SealTest {
     }
 
     @Test
+    void noRolePreparesWhatTheAgentsCouldNotFinish() throws SQLException {
+        next.alter("GRANT ALL ON letters TO application");
+
+        assertThatThrownBy(() -> rig.wrapped("UPDATE accounts SET balance = 5; INSERT INTO letters VALUES ('no')"))
+                .hasFieldOrPropertyWithValue("SQLState", "0A000")
+                .hasMessageContaining("GRANT application TO");
+    }
+
+    @Test
     void anOrphanThatIsPreparedIsFinishedWholeAndStopsNobodyElse() throws SQLException {
         for (boolean lands : List.of(true, false)) {
-            try (HeldSession session = rig.begin(
+            try (HeldSession session = begin(
                             "UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO letters VALUES ('"
                                     + lands + "')")
                     .seal()) {
@@ -288,12 +294,12 @@ class SealTest {
 
         commit("INSERT INTO letters VALUES ('signed')");
 
-        assertThat(rig.old.texts("SELECT name FROM accounts WHERE id = 1")).containsExactly("application");
+        assertThat(rig.old.texts("SELECT name FROM accounts WHERE id = 1")).containsExactly("clerk");
     }
 
     @Test
     void aHeldCommitWaitsForTheDiskAndItsHolderNotForEver() throws SQLException {
-        try (HeldSession session = rig.begin("SET synchronous_commit = off; UPDATE accounts SET balance = 5")
+        try (HeldSession session = begin("SET synchronous_commit = off; UPDATE accounts SET balance = 5")
                 .seal()) {
             session.run("""
                     DO $$ BEGIN
@@ -329,15 +335,19 @@ class SealTest {
                 .containsExactly("1");
     }
 
+    private HeldSession begin(String sql) throws SQLException {
+        return rig.begin(next.connectClerk(), sql);
+    }
+
     private Verdict commit(String sql) throws SQLException {
-        try (HeldSession session = rig.begin(sql)) {
+        try (HeldSession session = begin(sql)) {
             return session.commit();
         }
     }
 
     /** Its holder dies between the landing and the commit. */
     private Unfinished lose(String sql) throws SQLException {
-        try (HeldSession session = rig.begin(sql).seal()) {
+        try (HeldSession session = begin(sql).seal()) {
             assertThat(session.land()).isEqualTo(Verdict.Yes.CONFIRMED);
         }
         assertThat(states()).containsExactly(State.LOST);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Fences;
-import dev.switchback.stores.postgres.move.PostgresFences;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ class SuspendedRestartTest {
             rig.start(Json.MAPPER.createObjectNode(), 2, null).stopAgent();
             PostgresSide old = (PostgresSide) rig.side(true);
             Fences first = old.fences();
-            Fences second = new PostgresFences(old.site(), old.move(), 1);
+            Fences second = rig.side(1, true).fences();
             Epoch epoch = first.read().orElseThrow().highestEpoch().next();
             rig.forgetTheOldRun();
 

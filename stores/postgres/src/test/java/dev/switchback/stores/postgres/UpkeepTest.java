@@ -1,14 +1,9 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
-import dev.switchback.protocol.data.DataReply;
-import dev.switchback.protocol.data.Operation;
-import dev.switchback.stores.api.Outbox;
-import dev.switchback.stores.postgres.codegen.MoveCode;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
@@ -69,27 +64,6 @@ class UpkeepTest {
 
             rig.next.getFirst().alter(fences + "+ 1");
             assertThat(rig.newRows(List.of("jobs"))).hasSize(5).allMatch(row -> row.endsWith(",20)"));
-        }
-    }
-
-    @Test
-    void aWriterWhoseUndoingMayBeForgottenIsNotToldThatItStands() throws SQLException {
-        try (MoveRig rig =
-                new MoveRig(JOBS, Json.MAPPER.readTree(TABLES)).start().fill().cutOver()) {
-            Database next = rig.next.getFirst();
-            next.alter(
-                    "INSERT INTO %s.undone (link, k1, epoch, counter, xid, reason) SELECT 0, 9, 1, 1, 0, '' FROM generate_series(1, %d)"
-                            .formatted(NAMES.move(), MoveCode.UNDONE_KEPT + 5));
-            rig.old.alter("ALTER TABLE jobs ADD CHECK (tries < 9)");
-
-            assertThat(rig.send(Operation.Kind.PATCH, "1", "{\"tries\": 9}")).isInstanceOf(DataReply.Failed.class);
-
-            assertThat(next.texts("SELECT count(*) FROM " + NAMES.move() + ".undone"))
-                    .containsExactly(String.valueOf(MoveCode.UNDONE_KEPT));
-            Outbox outbox = rig.side(false).outbox();
-            Outbox.Taken taken = outbox.take(List.of());
-            assertThat(outbox.whyUndone(taken, taken.mark() - 1, 7)).isEmpty();
-            assertThatThrownBy(() -> outbox.whyUndone(taken, 0, 7)).hasMessageContaining("forgotten");
         }
     }
 

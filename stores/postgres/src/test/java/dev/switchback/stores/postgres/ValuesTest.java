@@ -72,7 +72,7 @@ class ValuesTest {
     }
 
     @Test
-    void theyAreCopiedRepairedUndoneReadmittedAndAmended() throws SQLException {
+    void theyAreCopiedRepairedRefusedReadmittedAndAmended() throws SQLException {
         try (MoveRig rig = startMove()) {
             Database next = rig.next.getFirst();
             assertThat(rig.fill().faults()).isEmpty();

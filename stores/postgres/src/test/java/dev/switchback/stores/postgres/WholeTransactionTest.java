@@ -7,9 +7,9 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +53,7 @@ class WholeTransactionTest {
     }
 
     @Test
-    void aTransactionOfMoreThanAParcelIsUndoneWhole() throws SQLException {
+    void aTransactionOfMoreThanAParcelIsRefusedWhole() throws SQLException {
         List<String> before = cutOver("").old.rowsOf(TABLES);
 
         assertThat(rig.wrapped("UPDATE accounts SET balance = 1, branch = CASE id WHEN 7 THEN 99 ELSE 1 END")
@@ -64,26 +64,7 @@ class WholeTransactionTest {
     }
 
     @Test
-    void soIsOneWhoseUniqueValueALaterTransactionHasTaken() throws SQLException {
-        List<String> before =
-                cutOver("UPDATE accounts SET name = 'ann' WHERE id = 1").old.rowsOf(TABLES);
-        Database next = rig.next.getFirst();
-        Scope names = Names.of(Fixtures.DATASET).scope();
-        // Nothing is undone while this is held.
-        next.alter(names.fill("BEGIN; SELECT FROM ${move}.move FOR UPDATE"));
-        String begin = "BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL");
-        next.write(begin + "; UPDATE accounts SET name = NULL, branch = 99 WHERE id < 1200; COMMIT");
-        // As when the functions are replaced between the two. Otherwise the second would be told to retry.
-        next.alterAsSuperuser(names.fill("DELETE FROM ${code}.freed"));
-        next.write(begin + "; UPDATE accounts SET name = 'ann' WHERE id = 1200; COMMIT");
-
-        next.alter("COMMIT");
-
-        assertBothStoresHold(before);
-    }
-
-    @Test
-    void aRoutedWriteIsUndoneWithWhatItsTriggersWrote() throws SQLException {
+    void aRoutedWriteIsRefusedWithWhatItsTriggersWrote() throws SQLException {
         List<String> before = cutOver(ROLL_UP).old.rowsOf(TABLES);
 
         assertThat(rig.send(Kind.PATCH, "2", "{\"balance\": 5, \"branch\": 99}").toString())
@@ -93,7 +74,7 @@ class WholeTransactionTest {
     }
 
     @Test
-    void aWriteIsToldThatItWasUndoneThoughAnotherTablesDeferredTriggerWroteItAgain() throws SQLException {
+    void soIsOneThatAnotherTablesDeferredTriggerWroteAgain() throws SQLException {
         cutOver("").next.getFirst().alter("""
                 CREATE TABLE visits (account integer);
                 CREATE FUNCTION visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO visits VALUES (NEW.id); RETURN NULL; END';
@@ -102,71 +83,71 @@ class WholeTransactionTest {
                   'BEGIN UPDATE accounts SET balance = balance - 1 WHERE id = NEW.account; RETURN NULL; END';
                 CREATE CONSTRAINT TRIGGER charge AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION charge()""");
 
-        assertThat(rig.send(Kind.PATCH, "2", "{\"branch\": 99}").toString()).contains("504", "were undone");
+        assertThat(rig.send(Kind.PATCH, "2", "{\"branch\": 99}").toString()).contains("422");
+
+        assertThat(rig.next.getFirst().texts("TABLE visits")).isEmpty();
     }
 
     @Test
-    void writesWhoseTriggersWriteRecordsShareNoTransaction() throws SQLException {
+    void aGroupLandsWithWhatItsTriggersWroteOrNotAtAll() throws SQLException {
         cutOver(ROLL_UP).stopAgent();
 
-        assertContended(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5}"));
+        assertRefused(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5, \"branch\": 99}"));
+        write(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5}"));
+
+        assertThat(rig.old.texts("SELECT balance FROM accounts WHERE id = 1")).containsExactly("10");
+        assertThat(rig.next.getFirst().rowsOf(TABLES)).isEqualTo(rig.old.rowsOf(TABLES));
     }
 
     @Test
-    void noWriteGoesOnTopOfOneThatIsUnsettled() throws SQLException {
-        cutOver(ROLL_UP).stopAgent();
-        rig.writeUnsettled("1", "{\"branch\": 99}");
+    void aGroupsLaterWriteOfARecordDoesNotExcuseItsFirst() throws SQLException {
+        cutOver("").stopAgent();
 
-        assertContended(patch("1", "{\"branch\": 1}"));
-        assertContended(patch("2", "{\"balance\": 5}"));
+        assertRefused(patch("1", "{\"branch\": 99}"), patch("1", "{\"branch\": 2}"));
     }
 
     @Test
-    void noTriggerGoesByAWriteThatIsUnsettled() throws SQLException {
+    void noTriggerGoesByAWriteThatTheOldStoreHasYetToTake() throws SQLException {
         cutOver("""
                 CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(balance) FROM accounts';
                 CREATE FUNCTION covered() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT total() >= 0; RETURN NULL; END';
                 CREATE TRIGGER covered AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION covered()""").stopAgent();
-        assertContended(patch("1", "{\"balance\": 5, \"branch\": 99}"), patch("2", "{\"balance\": -5}"));
+        assertRefused(patch("1", "{\"balance\": 5, \"branch\": 99}"), patch("2", "{\"balance\": -5}"));
 
-        rig.writeUnsettled("1", "{\"balance\": 5, \"branch\": 99}");
-
-        assertContended(patch("2", "{\"balance\": -5}"));
+        try (var _ = rig.begin("UPDATE accounts SET balance = 5, branch = 99 WHERE id = 1")
+                .seal()) {
+            assertRefused(patch("2", "{\"balance\": -5}"));
+        }
     }
 
     @Test
-    void aTriggerThatKeepsToItsRowWaitsForNoOtherWrite() throws SQLException {
-        cutOver("""
-                CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS
-                  'BEGIN IF NEW.name IS DISTINCT FROM OLD.name THEN SELECT lower(trim(FROM NEW.name)) INTO NEW.name; END IF; RETURN NEW; END';
-                CREATE TRIGGER tidy BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION tidy()""").stopAgent();
+    void aStoreWithNoHolderCommitsNoRoutedWrite() throws SQLException {
+        List<String> before = cutOver("").old.rowsOf(TABLES);
+        Authority unheld = rig.side(false).shard().authority();
+        List<Operation> writes = List.of(patch("1", "{\"balance\": 5}"));
 
-        rig.writeUnsettled("1", "{\"name\": \"Ann\"}");
-        rig.writeUnsettled("2", "{\"name\": \"Bob\"}");
+        assertThatThrownBy(() -> unheld.write(writes, Duration.ofSeconds(20)))
+                .hasMessageContaining("only once the old store");
+        assertThatThrownBy(() -> unheld.writeAtomically(writes, Duration.ofSeconds(20)))
+                .hasMessageContaining("only once the old store");
+        assertThatThrownBy(() -> rig.side(false).ranges().resend(List.of(List.of("1"))))
+                .hasMessageContaining("only once the old store");
 
-        assertThat(rig.next.getFirst().texts("SELECT name FROM accounts WHERE name > '' ORDER BY id"))
-                .containsExactly("ann", "bob");
+        assertBothStoresHold(before);
     }
 
     @Test
-    void aDeleteThatSharesAParcelWithAnEarlierWriteTakesNothingThatTheWriteSaved() throws SQLException {
+    void aDeleteTakesNothingThatAnEarlierWriteOfItsBatchSaved() throws SQLException {
         cutOver("""
                 ALTER TABLE accounts ADD parent integer REFERENCES accounts ON DELETE CASCADE;
                 UPDATE accounts SET parent = 1 WHERE id = 2;
                 CREATE TABLE notes (account integer REFERENCES accounts ON DELETE CASCADE);
                 INSERT INTO notes VALUES (1), (2)""").stopAgent();
-        rig.writeUnsettled("2", "{\"parent\": 3}");
-        rig.side(false)
-                .shard()
-                .authority()
-                .writeAtomically(
-                        List.of(patch("1", "{\"balance\": 1}"), rig.operation(Kind.DELETE, List.of("1"), null)),
-                        Duration.ofSeconds(20));
 
-        assertThat(rig.side(true)
-                        .outbox()
-                        .land(rig.side(false).outbox().take(List.of()).parcel()))
-                .isEmpty();
+        rig.holding()
+                .writeAtomically(
+                        List.of(patch("2", "{\"parent\": 3}"), rig.operation(Kind.DELETE, List.of("1"), null)),
+                        Duration.ofSeconds(20));
 
         assertThat(rig.old.texts("SELECT account FROM notes")).containsExactly("2");
     }
@@ -179,19 +160,20 @@ class WholeTransactionTest {
                 CREATE SEQUENCE tries;
                 CREATE FUNCTION tried() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('tries'); RETURN NULL; END $$;
                 CREATE TRIGGER tried AFTER DELETE ON notes FOR EACH ROW EXECUTE FUNCTION tried()""").stopAgent();
-        IntStream.rangeClosed(1, 8).mapToObj(Integer::toString).forEach(rig::deleteUnsettled);
 
-        assertThat(rig.side(true)
-                        .outbox()
-                        .land(rig.side(false).outbox().take(List.of()).parcel()))
-                .isEmpty();
+        write(IntStream.rangeClosed(1, 8)
+                .mapToObj(id -> rig.operation(Kind.DELETE, List.of("" + id), null))
+                .toArray(Operation[]::new));
 
         assertThat(rig.old.texts("SELECT last_value FROM tries")).containsExactly("8");
     }
 
     @Test
-    void aValueThatOnlyAnUndoneWriteHadIsNotCalledTaken() throws SQLException {
-        cutOver("").writeUnsettled("1", "{\"name\": \"ann\", \"branch\": 99}");
+    void aValueThatOnlyARefusedWriteHadIsNotCalledTaken() throws SQLException {
+        assertThat(cutOver("")
+                        .send(Kind.PATCH, "1", "{\"name\": \"ann\", \"branch\": 99}")
+                        .toString())
+                .contains("422");
 
         Rig.served(rig.send(Kind.PATCH, "2", "{\"name\": \"ann\"}"));
 
@@ -245,72 +227,64 @@ class WholeTransactionTest {
     }
 
     @Test
-    void aTransactionOfWhichAPartStaysIsNotCalledUndone() throws SQLException {
-        cutOver("").next.getFirst().alter("""
-                CREATE TABLE letters (body text);
-                GRANT ALL ON letters TO application;
-                CREATE FUNCTION drop_letters() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'DROP TABLE letters'
-                """);
+    void aTriggerThatStaysSeesEachStatementOrTheTransactionIsRefused() throws SQLException {
+        cutOver("ALTER TABLE accounts ADD note text; UPDATE accounts SET note = repeat('x', 1000000) WHERE id = 1;"
+                + HISTORY);
+        String update = "UPDATE accounts SET balance = balance + 1 WHERE id = 1;";
 
-        assertThat(List.of(
-                        "INSERT INTO letters VALUES ('moved')",
-                        "TRUNCATE letters",
-                        "SELECT drop_letters()",
-                        "SELECT lo_from_bytea(0, 'moved')"))
-                .allSatisfy(part -> assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; " + part)
-                                .toString())
-                        .contains("504", "other tables"));
+        Rig.served(rig.wrapped(update.repeat(9)));
+        assertThat(rig.wrapped(update.repeat(10)).toString()).contains("54000", "split it up");
+
+        assertThat(rig.old.texts("SELECT balance FROM history")).hasSize(9);
+        rig.old.alter("DROP TRIGGER keep ON accounts");
+        Rig.served(rig.wrapped(update.repeat(10)));
     }
 
     @Test
-    void butATemporaryTableOfItsOwnMakingIsNoSuchPart() throws SQLException {
-        assertThat(cutOver("").wrapped("""
-                        CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text) ON COMMIT DROP;
-                        INSERT INTO staged DEFAULT VALUES;
-                        UPDATE accounts SET branch = 99 WHERE id IN (SELECT id FROM staged)""").toString()).contains("422");
-    }
-
-    @Test
-    void norIsARoutedWriteWhoseTriggerWroteAnotherTable() throws SQLException {
+    void aRefusedWriteLeavesNothingThatItsTriggerWroteInAnotherTable() throws SQLException {
         Database next = cutOver("").next.getFirst();
         next.alter(HISTORY);
 
-        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 99}").toString()).contains("504", "other tables");
-        assertThat(rig.batch(List.of(
-                                rig.operation(Kind.PATCH, List.of("3"), "{\"balance\": 1}"),
-                                rig.operation(Kind.PATCH, List.of("2"), "{\"branch\": 99}")))
+        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 99}").toString()).contains("422");
+        assertThat(rig.batch(List.of(patch("3", "{\"balance\": 1}"), patch("2", "{\"branch\": 99}")))
                         .toString())
-                .contains("504", "other tables");
+                .contains("422");
         Rig.served(rig.send(Kind.PATCH, "1", "{\"balance\": 7}"));
 
-        assertThat(next.texts("SELECT balance FROM history WHERE balance = 7")).hasSize(1);
+        assertThat(next.texts("SELECT balance FROM history")).containsExactly("7");
     }
 
     @Test
-    void aTransactionThatHasForgottenItsWritesIsRefusedBeforeItCommits() throws SQLException {
-        List<String> before = cutOver("").old.rowsOf(TABLES);
+    void andOneWhoseHolderDiesLosesNoneOfThat() throws SQLException {
+        Database next = cutOver("").next.getFirst();
+        next.alter(HISTORY);
 
-        assertThatThrownBy(() -> rig.wrapped("UPDATE accounts SET balance = 1 WHERE id = 1; DO 'BEGIN RESET ALL; END'"))
+        rig.holding(held -> rig.side(true).decisions().land(held.sealed()))
+                .write(List.of(patch("1", "{\"balance\": 7}")), Duration.ofSeconds(20));
+
+        assertThat(rig.records().get(List.of("1"))).contains("\"balance\":7");
+        assertThat(next.texts("SELECT balance FROM history")).containsExactly("7");
+    }
+
+    @Test
+    void aTransactionThatResetsItsSettingsLosesNoStep() throws SQLException {
+        cutOver(HISTORY);
+
+        Rig.served(rig.wrapped("""
+                UPDATE accounts SET balance = 1 WHERE id = 1; UPDATE accounts SET balance = 2 WHERE id = 1;
+                RESET ALL; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = %s;
+                UPDATE accounts SET balance = 3 WHERE id = 1; UPDATE accounts SET balance = 4 WHERE id = 1""".formatted(Fixtures.DATASET)));
+
+        assertThat(rig.old.texts("SELECT balance FROM history ORDER BY n")).containsExactly("1", "2", "3", "4");
+    }
+
+    @Test
+    void anEarlierReleasesWrapperIsTurnedAway() throws SQLException {
+        Database next = cutOver("").next.getFirst();
+
+        assertThatThrownBy(() ->
+                        next.write(SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")))
                 .hasFieldOrPropertyWithValue("SQLState", "0A000");
-
-        assertBothStoresHold(before);
-    }
-
-    @Test
-    void aWriterOfARecordThatWasUndoneMeanwhileIsToldToRunAgain() throws SQLException {
-        List<String> before = cutOver("").old.rowsOf(TABLES);
-        Database next = rig.next.getFirst();
-        next.write("BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "'1'"));
-        assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 2").toString())
-                .contains("422");
-        next.write("UPDATE accounts SET balance = 10 WHERE id = 2");
-
-        assertThatThrownBy(() -> next.write(
-                        SqlTicket.readsStandStatement(Fixtures.DATASET).replace("?, ?", "'1', 0")))
-                .hasFieldOrPropertyWithValue("SQLState", "40001");
-
-        next.write("ROLLBACK");
-        assertBothStoresHold(before);
     }
 
     @Test
@@ -329,7 +303,7 @@ class WholeTransactionTest {
     void aLockedRowOfTheOldStoreHoldsUpOnlyTheWriteThatNeedsIt() throws SQLException {
         cutOver("").old.write("BEGIN; SELECT FROM branches WHERE id = 2 FOR UPDATE");
 
-        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 2}").toString()).contains("503", "locked");
+        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 2}").toString()).contains("503", "shard_busy");
         Rig.served(rig.send(Kind.PATCH, "2", "{\"balance\": 5}"));
 
         rig.old.write("COMMIT");
@@ -340,10 +314,14 @@ class WholeTransactionTest {
         return rig.operation(Kind.PATCH, List.of(key), body);
     }
 
-    private void assertContended(Operation... group) {
-        assertThatThrownBy(() -> rig.side(false).shard().authority().write(List.of(group), Duration.ofMillis(50)))
+    private void write(Operation... group) {
+        rig.holding().write(List.of(group), Duration.ofSeconds(20)).replies().forEach(Rig::served);
+    }
+
+    private void assertRefused(Operation... group) {
+        assertThatThrownBy(() -> write(group))
                 .isInstanceOfSatisfying(
-                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED));
+                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
     }
 
     private void assertBothStoresHold(List<String> rows) throws SQLException {

@@ -46,11 +46,13 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         if (move == null) {
             return hasTablesToScan() ? stopNoting + withKeys(rows).render("codegen/amend#carry_in_one_database") : "";
         }
+        Scope scope = blueprint
+                .scope()
+                .with("oldCode", code.oldCode())
+                .with("keys", keysWithValues(blueprint.tables(), rows));
         String carry = stopNoting
-                + blueprint
-                        .scope()
-                        .with("keys", keysWithValues(blueprint.tables(), rows))
-                        .render("codegen/amend#carry_in_a_move");
+                + scope.render("codegen/amend#carry_in_a_move")
+                + (hasTablesToScan() ? "\n" + scope.render("codegen/amend#owe") : "");
         return move.isOld() || changes.columns().isEmpty() ? carry : widenMisfits(session, code) + "\n" + carry;
     }
 

@@ -27,6 +27,7 @@ public record CodeSwap(Names names) {
                 + "\n" + names.scope().render("codegen/record_form#point_indexes_at_shown")
                 + "\n" + suspectUnnoted(blueprint.scope())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
+                + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
                 + "\n" + new TriggerCode(blueprint).triggers()
                 + new Trust(names).bindGuards();
     }

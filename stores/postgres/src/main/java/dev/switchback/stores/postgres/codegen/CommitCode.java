@@ -15,6 +15,8 @@ public final class CommitCode {
 
     public static Scope addTo(Scope scope, Names names) {
         return scope.with("held", names.setting("held"))
+                .with("heldLink", names.setting("held_link"))
+                .with("lone", names.setting("lone"))
                 .with("sealedIn", names.setting("sealed_in"))
                 .with("gapsName", Sql.literal(names.move() + ".gaps"))
                 .with("placesName", Sql.literal(names.move() + ".places"))

@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.data.SqlTicket;
-import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
@@ -29,11 +29,8 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final int UNIT_BYTES = 16 << 20;
 
-    /** Added to an entry's xid, it tells that the transaction has written tables outside the dataset too. */
-    private static final long WIDE = 1L << 62;
-
-    /** A writer that asks after more than this many later undoings is told that its outcome is unknown. */
-    public static final int UNDONE_KEPT = 10_000;
+    /** The most that the steps of an SQL transaction may take. Its further statements land as their sum. */
+    private static final int STEP_BYTES = 8 << 20;
 
     /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
     static Scope scope(Scope base, Keys keys, Move move) {
@@ -48,13 +45,9 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
                 .with("parcelBytes", Parcels.BYTES)
                 .with("ownBytes", OWN_PARCEL_BYTES)
-                .with("undoneKept", UNDONE_KEPT)
-                .with("wide", WIDE)
                 .with("keysBeingPut", keys.names().setting("keys_being_put"))
                 .with("writer", keys.names().setting("writer"))
                 .with("writtenLink", keys.names().setting("written_link"))
-                .with("tiesBefore", keys.names().setting("ties_before"))
-                .with("markBefore", keys.names().setting("mark_before"))
                 .with("progress", keys.names().setting("progress"))
                 .with("kept", Sql.literal(SqlTicket.KEPT))
                 .with("told", keys.names().setting("told"))
@@ -62,7 +55,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("acting", keys.names().setting("acting"))
                 .with("storingEntry", new Trust(keys.names()).storingEntry())
                 .with("queued", keys.names().setting("queued"))
-                .with("rekeyed", keys.names().setting("rekeyed"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
@@ -75,6 +67,15 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         return named.with("floor", named.render("move/move_tombstones#floor"));
     }
 
+    /** The tables must be locked. */
+    static String onActivation(Names names) {
+        return names.scope()
+                .with(
+                        "dropUnused",
+                        Shelf.ifAllowed(names.scope().fill("DROP TABLE IF EXISTS ${move}.undone, ${move}.refused;")))
+                .render("move/move_outbox#on_activation");
+    }
+
     String fences() {
         Keys keys = blueprint.keys();
         int column = keys.slicing().column();
@@ -83,7 +84,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         .with(
                                 "placementAsKey",
                                 "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
-                        .with("placementPart", keys.parts().get(column))
                         .render("move/move_fences#functions")
                 + "\n"
                 + blueprint
@@ -98,7 +98,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 layouts.storeExactly(),
                 outbox(),
                 ownParcels(),
-                new FreedValues(blueprint).functions(scope()),
                 scope().render("move/move_actions#queue"),
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
@@ -111,12 +110,10 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with(
                         "systemClasses",
                         Sql.textArray(Errors.SYSTEM_CLASSES.stream().sorted().toList()))
-                .with("busy", Sql.literal(Outbox.BUSY))
-                .with("partly", Sql.literal(Outbox.PARTLY))
                 .with("unitRecords", UNIT_RECORDS)
                 .with("unitBytes", UNIT_BYTES)
+                .with("stepBytes", STEP_BYTES)
                 .with("wroteMore", FurtherRecords.CODE)
-                .with("unconfirmed", Sql.literal(Outbox.UNCONFIRMED))
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
@@ -126,7 +123,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         .render("move/move_outbox#functions")
                 + "\n" + new AddedCode(blueprint).functions(scope)
                 + "\n" + scope.render("move/move_effects#functions")
-                + "\n" + scope.render("move/move_transactions#functions")
+                + "\n" + scope.render("move/move_units#functions")
                 + "\n" + scope.render("move/move_steps#functions")
                 + "\n" + scope.render("move/move_landing#functions")
                 + "\n" + scope.render("move/move_held_back#functions")
@@ -145,7 +142,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         .with("moneyClause", exact ? "SET " + RecordForm.MONEY : "")
                         .with("pinMoney", exact ? "set_config('lc_monetary', 'C', true)" : "NULL")
                         .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
-                        .with("isUsual", scope.render("move/move_own#usual_in_" + (move.isOld() ? "old" : "new")))
                         .render("move/move_own#functions");
     }
 

@@ -19,7 +19,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
-        Scope shared = shared();
+        Scope shared = shared().with("isPlain", new Effects(blueprint).isPlain());
         Scope scope = new PendingCode(blueprint)
                 .aroundRequest(
                         deciding(
@@ -36,7 +36,6 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                         .with("tiesKept", StoreCode.ofOld(blueprint, layouts).tiesKept())
                         .with("storeRequests", old.adopted() ? "store_old" : "store_requests")
-                        .with("isPlain", new Effects(blueprint).isPlain())
                         .with(
                                 "mirrorForward",
                                 moving

@@ -129,16 +129,6 @@ public final class TriggerCode {
         if (migration != null && migration.attached()) {
             blueprint.tables().forEach(table -> all.add(vetting(table)));
         }
-        FreedValues freed = new FreedValues(blueprint);
-        for (MappedTable table : freed.tables()) {
-            all.add(trigger(
-                    table,
-                    "switchback_freeing",
-                    "AFTER INSERT OR UPDATE OR DELETE",
-                    ROW,
-                    freed.condition(),
-                    freed.call(table)));
-        }
         for (LateCheck check : LateCheck.of(blueprint)) {
             String name = "switchback_late_check_" + check.number();
             all.add(trigger(check.table(), name, "AFTER INSERT OR UPDATE", ROW, "true", check.call()));

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one of a pooler's server sessions for the couriers, by leaving an empty transaction open between their calls. Wrapped
- * transactions wait for a courier before they commit, so they could otherwise hold every session while it queues behind them.
+ * Keeps one of a pooler's server sessions for the resolver, by leaving an empty transaction open between its calls. Writers wait for
+ * the rows of a prepared orphan, so they could otherwise hold every session while it queues behind them.
  */
 final class Foothold {
     private static final Logger LOG = LoggerFactory.getLogger(Foothold.class);
@@ -37,6 +37,7 @@ final class Foothold {
     private @Nullable Connection held;
     private boolean tended;
     private boolean used;
+    private volatile boolean kept;
     private volatile boolean needed;
     private volatile long wantedFromNanos = System.nanoTime();
 
@@ -46,6 +47,14 @@ final class Foothold {
 
     Foothold(Pool pool) {
         this.pool = pool;
+    }
+
+    void keep() {
+        kept = true;
+    }
+
+    boolean isKept() {
+        return kept;
     }
 
     /** Empty if it cannot be had now. An ordinary session will then show whatever is wrong. */

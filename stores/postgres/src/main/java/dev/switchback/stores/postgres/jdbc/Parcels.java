@@ -62,19 +62,6 @@ public final class Parcels {
         return new Parcel(row.getInt(firstColumn), parts);
     }
 
-    /** The steps of move_steps.sql follow its other parts, if it has any. */
-    public static Parcel withSteps(Parcel parcel, @Nullable String steps) {
-        List<@Nullable String> parts = new ArrayList<>(parcel.parts());
-        if (steps != null) {
-            parts.add(steps);
-        }
-        return new Parcel(parcel.size(), parts);
-    }
-
-    public static Parcel withoutSteps(Parcel parcel) {
-        return new Parcel(parcel.size(), parcel.parts().subList(0, PARTS));
-    }
-
     /** Its stamps, keys, epochs and counters. */
     public static List<@Nullable String> versions(Parcel parcel) {
         return parcel.parts().subList(0, PARTS_OF_VERSIONS);

@@ -145,12 +145,16 @@ public final class Server implements AutoCloseable {
         return borrow(courier);
     }
 
-    /** The same behind a pooler, for the calls that wrapped transactions wait for. See {@link Foothold}. */
+    /** The same, for the calls that held transactions wait for. See {@link Foothold}. */
     public Session awaitedCourier() {
-        return standbys.isOwed()
+        return standbys.isOwed() || !foothold.isKept()
                 ? courier()
                 : foothold.enter(connection -> open(connection, false).afterBreak(connections::broke))
                         .orElseGet(this::courier);
+    }
+
+    public void keepFoothold() {
+        foothold.keep();
     }
 
     public void noteWritesOnTheirWay() {

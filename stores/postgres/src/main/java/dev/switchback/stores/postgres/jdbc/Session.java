@@ -100,10 +100,6 @@ public final class Session implements AutoCloseable {
         envelope = next;
     }
 
-    public boolean hasBegun() {
-        return began;
-    }
-
     /** Another transaction takes its place, or a pooler would give the server session to someone who waits for this one's rows. */
     public void prepare(String name) {
         execute("SET LOCAL client_min_messages = warning; PREPARE TRANSACTION " + Sql.literal(name) + "; BEGIN");

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Room;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -98,6 +99,12 @@ record LinkCalls(Site site, int link) {
 
     void run(String function, @Nullable Object... values) {
         call("SELECT ${code}." + function, _ -> true, values);
+    }
+
+    void write(Ending ending, String function, @Nullable Object... values) {
+        try (Session session = session()) {
+            ending.of(session, () -> session.texts(inCode("SELECT ${code}." + function), Parcels.parameters(values)));
+        }
     }
 
     <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {

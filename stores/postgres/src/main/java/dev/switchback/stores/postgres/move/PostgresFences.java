@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.LateRules;
+import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -26,6 +27,7 @@ public final class PostgresFences implements Fences {
     /** Under a hold only our own calls can be in the way, and the other store's half has been taken. */
     private static final int HELD_PATIENCE_MILLIS = 2_000;
 
+    private final PostgresSide side;
     private final Site site;
     private final Move move;
     private final int link;
@@ -34,15 +36,16 @@ public final class PostgresFences implements Fences {
     private final String mirrorEpochs;
     private final @Nullable Session holding;
 
-    public PostgresFences(Site site, Move move, int link) {
-        this(site, move, link, null);
+    PostgresFences(PostgresSide side) {
+        this(side, null);
     }
 
-    private PostgresFences(Site site, Move move, int link, @Nullable Session holding) {
+    private PostgresFences(PostgresSide side, @Nullable Session holding) {
         this.holding = holding;
-        this.site = site;
-        this.move = move;
-        this.link = link;
+        this.side = side;
+        this.site = side.site();
+        this.move = side.move();
+        this.link = side.link();
         this.scope = site.names().scope().with("link", link);
         this.standing = scope.render("move/move_fences#standing");
         this.mirrorEpochs = scope.render("move/move_fences#mirror_epochs");
@@ -56,7 +59,7 @@ public final class PostgresFences implements Fences {
                     .execute(scope.with("waitMs", millis(attempt))
                             .with("idleMs", millis(attempt) + LONGEST_HALF_MILLIS)
                             .render("move/move_fences#hold"));
-            return new Hold(new PostgresFences(site, move, link, session), session::close);
+            return new Hold(new PostgresFences(side, session), session::close);
         } catch (StoreException e) {
             session.close();
             throw withHolders(e);
@@ -94,6 +97,9 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing endReadmit(Epoch epoch, Standing other) {
+        if (!move.isOld()) {
+            side.takeover().settle(link);
+        }
         return step(
                 "end_readmit(?, ?, ?::bigint[], ?::bigint[])",
                 link,
@@ -111,6 +117,9 @@ public final class PostgresFences implements Fences {
     public Standing close(List<Epoch> epochs, LockAttempt attempt) {
         try (Session session = site.server().brief()) {
             Arrivals.requireNoneAwaited(session, site.names());
+        }
+        if (!move.isOld()) {
+            new OwedValues(site).sendAll(link, side.ending());
         }
         return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
     }

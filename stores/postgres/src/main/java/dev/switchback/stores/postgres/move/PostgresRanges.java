@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.MisfitList;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_ranges.sql. */
-record PostgresRanges(Site site, int link) implements Ranges {
+record PostgresRanges(Site site, int link, Ending ending) implements Ranges {
 
     private static final int VERSIONS_AT_ONCE = 20_000;
 
@@ -137,12 +138,12 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public void resend(Collection<List<String>> keys) {
-        calls().run("resend(?::text[])", Parcels.parts(keys));
+        calls().write(ending, "resend(?::text[])", Parcels.parts(keys));
     }
 
     @Override
     public void takeBack(Parcel fromMirror) {
-        calls().run("take_back(" + Parcels.ARGUMENT + ")", fromMirror);
+        calls().write(ending, "take_back(" + Parcels.ARGUMENT + ")", fromMirror);
     }
 
     @Override

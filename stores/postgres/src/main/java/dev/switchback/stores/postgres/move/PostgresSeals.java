@@ -26,12 +26,13 @@ final class PostgresSeals implements Seals {
 
     private final Site site;
     private final int link;
+    private final Takeover takeover;
     private final Scope scope;
     private final String look;
     private final String fences;
-    private volatile boolean servesBehindPooler;
 
-    PostgresSeals(Site site, int link) {
+    PostgresSeals(Site site, int link, Takeover takeover) {
+        this.takeover = takeover;
         this.site = site;
         this.link = link;
         scope = CommitCode.addTo(site.names().scope(), site.names());
@@ -48,15 +49,22 @@ final class PostgresSeals implements Seals {
 
     @Override
     public InFlight look() {
+        return lookUnlessUnsettled().orElseThrow(() -> {
+            takeover.settle(link);
+            return StoreException.notReady("writes that an earlier release took have only just settled");
+        });
+    }
+
+    private Optional<InFlight> lookUnlessUnsettled() {
         try (Session session = session()) {
             List<Unfinished> transactions =
                     Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
             if (!transactions.isEmpty()) {
                 site.server().noteWritesOnTheirWay();
             }
-            if (session.isPooled() && !servesBehindPooler) {
-                // From before the cutover, since by the first write after it the pool may be full.
-                servesBehindPooler = session.isTrue(scope.fill("SELECT built FROM ${move}.move"));
+            // From before the cutover, since by the first write after it the pool may be full.
+            if (session.isPooled() && session.isTrue(scope.fill("SELECT built FROM ${move}.move"))) {
+                site.server().keepFoothold();
             }
             return session.query(fences, row -> inFlight(row, transactions), link)
                     .getFirst();
@@ -72,12 +80,11 @@ final class PostgresSeals implements Seals {
                 row.getString(state == State.PREPARED ? 6 : 5));
     }
 
-    private static InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
+    private static Optional<InFlight> inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
         List<Epoch> epochs = Parcels.epochs(row, 2);
-        if (row.getBoolean(4) && !epochs.isEmpty()) {
-            throw StoreException.notReady("writes that an earlier release took have yet to settle");
-        }
-        return new InFlight(new Epoch(row.getLong(1)), epochs, transactions, row.getLong(3));
+        return row.getBoolean(4) && !epochs.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new InFlight(new Epoch(row.getLong(1)), epochs, transactions, row.getLong(3)));
     }
 
     @Override
@@ -143,8 +150,6 @@ final class PostgresSeals implements Seals {
 
     /** Writers wait for an orphan's rows, and behind a pooler they could hold every session. */
     private Session session() {
-        return servesBehindPooler
-                ? site.server().awaitedCourier()
-                : site.server().courier();
+        return site.server().awaitedCourier();
     }
 }

@@ -16,6 +16,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Keyless;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
@@ -36,11 +37,18 @@ import java.util.function.Consumer;
 /**
  * One end of a link, on one PostgreSQL server.
  *
+ * @param ending of each call that writes records
  * @param newShardCheck fails unless the link's new shard may be given the move's tables
  * @param orderCheck fails unless the link's two shards sort its keys alike
  */
 public record PostgresSide(
-        Site site, Move move, int link, Consumer<DatasetOrders> newShardCheck, Consumer<DatasetOrders> orderCheck)
+        Site site,
+        Move move,
+        int link,
+        Ending ending,
+        Takeover takeover,
+        Consumer<DatasetOrders> newShardCheck,
+        Consumer<DatasetOrders> orderCheck)
         implements Side {
     /** All links of a move begin at the same moment, and on a small machine would together leave no processor for the clients. */
     private static final WorkQueue INSTALLS =
@@ -48,12 +56,12 @@ public record PostgresSide(
 
     @Override
     public Shard shard() {
-        return new PostgresShard(site);
+        return new PostgresShard(site, ending);
     }
 
     @Override
     public Fences fences() {
-        return new PostgresFences(site, move, link);
+        return new PostgresFences(this);
     }
 
     @Override
@@ -68,12 +76,12 @@ public record PostgresSide(
 
     @Override
     public Seals seals() {
-        return new PostgresSeals(site, link);
+        return new PostgresSeals(site, link, takeover);
     }
 
     @Override
     public Ranges ranges() {
-        return new PostgresRanges(site, link);
+        return new PostgresRanges(site, link, ending);
     }
 
     @Override
@@ -176,7 +184,7 @@ public record PostgresSide(
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
-        refitFor(orders).run(attempt);
+        refitFor(orders).run(attempt, swapping -> takeover.allowsSwap(swapping, move, attempt));
     }
 
     private Refit refitFor(DatasetOrders orders) {
@@ -186,7 +194,7 @@ public record PostgresSide(
 
     @Override
     public boolean carryValues(DatasetOrders orders) {
-        return new OwedValues(site).carrySome(orders, move.isOld());
+        return new OwedValues(site).carrySome(orders, move.isOld(), ending);
     }
 
     @Override

@@ -5,8 +5,10 @@ import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Sealed;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -26,9 +28,9 @@ public final class Sealing implements Ending {
     private final String seal;
     private final String unseal;
 
-    public Sealing(Names names, Committer committer) {
+    public Sealing(Names names, int link, Committer committer) {
         this.committer = committer;
-        Scope scope = CommitCode.addTo(names.scope(), names);
+        Scope scope = CommitCode.addTo(names.scope(), names).with("link", link);
         begin = scope.render("move/move_seal#begin_held");
         seal = scope.render("move/move_seal#seal_held");
         unseal = scope.fill("SELECT ${code}.unseal();");
@@ -39,7 +41,9 @@ public final class Sealing implements Ending {
         List<Transaction> sealed = new ArrayList<>(1);
         session.enclose(new Session.Envelope(
                 begin, seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
-        T answer = query.get();
+        T answer = Errors.unlessUndefined(true, query, () -> {
+            throw StoreException.notReady("the new store has yet to be given this release's functions");
+        });
         if (sealed.isEmpty()) {
             session.commit("");
         } else {

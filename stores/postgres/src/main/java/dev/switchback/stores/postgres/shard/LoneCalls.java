@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -48,8 +49,7 @@ final class LoneCalls {
             Answers.@Nullable Mirrored mirrored,
             Map<LayoutId, Feed.Entry> documents) {
         static Answer read(ResultSet row, List<String> key) throws SQLException {
-            long mark = row.getLong(5);
-            boolean isMirrored = !row.wasNull();
+            boolean isMirrored = row.getObject(5) != null;
             Version version = new Version(new Epoch(row.getLong(2)), row.getLong(3));
             return new Answer(
                     row.getString(1),
@@ -57,7 +57,6 @@ final class LoneCalls {
                     row.getString(4),
                     isMirrored
                             ? new Answers.Mirrored(
-                                    mark,
                                     row.getBoolean(6) ? Set.of(0) : Set.of(),
                                     own(row, key, version),
                                     FurtherRecords.wereWritten(row))
@@ -85,12 +84,20 @@ final class LoneCalls {
     }
 
     Optional<Answer> read(Session session, Operation get, long allowedBytes) {
-        return call(session, get.key(), read, array(get.key()), get.epoch().value(), allowedBytes);
-    }
-
-    Optional<Answer> write(Session session, Operation operation, Duration rowWait, long allowedBytes) {
         return call(
                 session,
+                Ending.BY_ITSELF,
+                get.key(),
+                read,
+                array(get.key()),
+                get.epoch().value(),
+                allowedBytes);
+    }
+
+    Optional<Answer> write(Session session, Ending ending, Operation operation, Duration rowWait, long allowedBytes) {
+        return call(
+                session,
+                ending,
                 operation.key(),
                 write,
                 operation.kind().name(),
@@ -103,10 +110,11 @@ final class LoneCalls {
                 allowedBytes);
     }
 
-    private Optional<Answer> call(Session session, List<String> key, String sql, @Nullable Object... parameters) {
+    private Optional<Answer> call(
+            Session session, Ending ending, List<String> key, String sql, @Nullable Object... parameters) {
         try {
-            return Optional.of(
-                    session.query(sql, row -> Answer.read(row, key), parameters).getFirst());
+            return Optional.of(ending.of(session, () -> session.query(sql, row -> Answer.read(row, key), parameters))
+                    .getFirst());
         } catch (StoreException e) {
             if (!e.code().equals(UNDEFINED_FUNCTION)) {
                 throw e;

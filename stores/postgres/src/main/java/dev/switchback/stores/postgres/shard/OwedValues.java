@@ -4,6 +4,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
@@ -34,17 +35,32 @@ public record OwedValues(Site site) {
 
     /** One chunk, within one database. False if none are left, or if they must wait. */
     public boolean carrySome() {
-        return carrySome(new long[0]) || carryArrivals();
+        return carrySome(new long[0], Ending.BY_ITSELF) || carryArrivals();
     }
 
     /** The same in one of a move's stores. */
-    public boolean carrySome(DatasetOrders orders, boolean isOld) {
-        return carrySome(orders.shards().stream()
-                .flatMap(link -> link.routes().stream())
-                .mapToLong(route -> route.authority().equals(orders.layout().id()) == isOld
-                        ? 0
-                        : route.epoch().value())
-                .toArray());
+    public boolean carrySome(DatasetOrders orders, boolean isOld, Ending ending) {
+        return carrySome(
+                orders.shards().stream()
+                        .flatMap(link -> link.routes().stream())
+                        .mapToLong(route ->
+                                route.authority().equals(orders.layout().id()) == isOld
+                                        ? 0
+                                        : route.epoch().value())
+                        .toArray(),
+                ending);
+    }
+
+    /** Sends all that a link's new store owes of the records that it serves. The old store does that as it closes. */
+    public void sendAll(int link, Ending ending) {
+        String send = site.names().scope().fill("SELECT ${code}.send_owed(?, ?)");
+        boolean more;
+        do {
+            try (Session session = site.server().foreground()) {
+                more = Stamp.read(session, site.names()).valuesOwed()
+                        && ending.of(session, () -> session.isTrue(send, link, RECORDS_AT_ONCE));
+            }
+        } while (more);
     }
 
     private boolean carryArrivals() {
@@ -53,17 +69,19 @@ public record OwedValues(Site site) {
         }
     }
 
-    private boolean carrySome(long[] mirrorAt) {
+    private boolean carrySome(long[] mirrorAt, Ending ending) {
         try (Session session = site.server().background()) {
             Stamp stamp = Stamp.read(session, site.names());
             if (!stamp.valuesOwed()) {
                 return false;
             }
-            int carried = session.query(
-                            site.names().scope().render("shard/owed#carry_owed"),
-                            row -> row.getInt(1),
-                            RECORDS_AT_ONCE,
-                            mirrorAt)
+            int carried = ending.of(
+                            session,
+                            () -> session.query(
+                                    site.names().scope().render("shard/owed#carry_owed"),
+                                    row -> row.getInt(1),
+                                    RECORDS_AT_ONCE,
+                                    mirrorAt))
                     .getFirst();
             if (carried < 0) {
                 session.execute(stamp.settle(site.names()));

@@ -10,6 +10,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
@@ -50,6 +51,7 @@ final class PostgresAuthority implements Authority {
     private static final String UNSETTLED = "UNSETTLED";
 
     private final Site site;
+    private final Ending ending;
     private final Standstill standstill;
     private final LoneCalls lone;
     private final String read;
@@ -57,8 +59,9 @@ final class PostgresAuthority implements Authority {
     private final String listWithOptions;
     private final String write;
 
-    PostgresAuthority(Site site) {
+    PostgresAuthority(Site site, Ending ending) {
         this.site = site;
+        this.ending = ending;
         standstill = site.server().standstill(site.names());
         Scope scope = site.names().scope();
         lone = new LoneCalls(scope);
@@ -173,7 +176,7 @@ final class PostgresAuthority implements Authority {
                     false,
                     allowed -> call(
                             site.server()::foreground,
-                            session -> lone.write(session, writes.getFirst(), rowWait, allowed)));
+                            session -> lone.write(session, ending, writes.getFirst(), rowWait, allowed)));
             if (answer.isPresent()) {
                 return alone(answer.get());
             }
@@ -191,6 +194,7 @@ final class PostgresAuthority implements Authority {
                 writes,
                 atomic,
                 allowed -> call(
+                        ending,
                         site.server()::foreground,
                         write,
                         allowed,
@@ -232,8 +236,12 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        return call(Ending.BY_ITSELF, sessions, sql, parameters);
+    }
+
+    private List<Row> call(Ending end, Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
         List<Row> rows = call(sessions, session -> {
-            List<Row> found = session.query(sql, Row::read, parameters);
+            List<Row> found = end.of(session, () -> session.query(sql, Row::read, parameters));
             if (found.stream().anyMatch(Row::isApplied)) {
                 session.noteCommitWaited();
             }
@@ -324,16 +332,15 @@ final class PostgresAuthority implements Authority {
                                     ? stale()
                                     : refusal(
                                             words.get(0), " (operation " + words.get(1) + "), so nothing was applied")),
-                    words.size() < 3 ? null : new Answers.Mirrored(Long.parseLong(words.get(2)), Set.of()));
+                    words.size() < 3 ? null : new Answers.Mirrored(Set.of()));
         }
     }
 
-    /** The row that says so has the number 0, and the mark in the place of a counter. */
+    /** The row that says so has the number 0. */
     private static Answers.@Nullable Mirrored mirrored(List<Row> rows) {
         return rows.isEmpty() || !rows.getFirst().outcome().equals(MIRRORED)
                 ? null
                 : new Answers.Mirrored(
-                        rows.getFirst().version().counter(),
                         rows.stream()
                                 .filter(row -> row.outcome().equals(UNSETTLED))
                                 .map(row -> row.number() - 1)

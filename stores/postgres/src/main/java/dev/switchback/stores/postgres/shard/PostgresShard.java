@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
+import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Skips;
@@ -22,17 +23,22 @@ import org.jspecify.annotations.Nullable;
  * One dataset on one PostgreSQL server.
  *
  * @param store all of the dataset's shards, for a step that must turn out alike on each
+ * @param ending of its routed writes
  */
-public record PostgresShard(Site site, Supplier<List<Site>> store) implements Shard {
+public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending) implements Shard {
     private static final int VERSIONS_AT_ONCE = 2_000;
 
     public PostgresShard(Site site) {
-        this(site, () -> List.of(site));
+        this(site, Ending.BY_ITSELF);
+    }
+
+    public PostgresShard(Site site, Ending ending) {
+        this(site, () -> List.of(site), ending);
     }
 
     @Override
     public Authority authority() {
-        return new PostgresAuthority(site);
+        return new PostgresAuthority(site, ending);
     }
 
     @Override

@@ -29,6 +29,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +47,18 @@ public record Refit(
         @Nullable Amendment amendment) {
 
     public void run(LockAttempt attempt) {
+        run(attempt, _ -> true);
+    }
+
+    /** {@code mayUpgrade} is asked first in a transaction that is to replace an earlier release's functions. */
+    public void run(LockAttempt attempt, Predicate<Session> mayUpgrade) {
         Installed installed = site.installed().orElseThrow();
         prepare(installed, attempt)
-                .ifPresent(stamp -> site.stepFrom(
-                        installed,
-                        installed.tables(),
-                        LockMode.WRITERS,
-                        session -> swap(session, installed, stamp.lacks(amendment), attempt)));
+                .ifPresent(stamp -> site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+                    if (!stamp.isOfEarlierRelease() || mayUpgrade.test(session)) {
+                        swap(session, installed, stamp.lacks(amendment), attempt);
+                    }
+                }));
     }
 
     /** The part of {@link #run} that takes long, and that changes nothing for traffic. */

@@ -2,7 +2,7 @@
 -- statements as can be: starting one costs more than running it, and an assignment or a condition needs none.
 
 -- name: functions
--- The mark is null unless a move has something to settle.
+-- The mark is 0 if a move keeps the record in another store too, and otherwise null.
 CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean, documents text[], parcel text[]);
 
 CREATE FUNCTION ${code}.one_key_of(_parts text[]) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
@@ -168,7 +168,7 @@ FROM ${state}.fences f, ${state}.boot, ${state}.state
 WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token) AND generation = ${generation}
 
 -- name: before_write_in_move
-  _ignored := concat(set_config(${wrapped}, 'all', true), CASE WHEN NOT ${isOld} AND _answer.mark IS NOT NULL THEN ${code}.begin_undoable('routed') END);
+  _ignored := concat(set_config(${wrapped}, 'all', true), CASE WHEN NOT ${isOld} THEN set_config(${writer}, 'routed', true) END);
 
 -- name: is_unsettled_in_move
 EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0)

@@ -3,7 +3,8 @@
 -- name: functions
 CREATE TYPE ${code}.refusal AS (state text, reason text);
 
--- Stores all of the items with their versions, which must be the higher ones, or says why it never will.
+-- Stores all of the items with their versions, which must be the higher ones, or says why it never will. Only one record
+-- may come with _cascades = 'always'.
 CREATE FUNCTION ${code}.store_whole(_link integer, _items ${code}.item[], _cascades text, _steps ${code}.step[])
 RETURNS ${code}.refusal LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -27,7 +28,8 @@ BEGIN
       IF ${code}.set_versions(_items) < cardinality(_items) THEN
         RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
       END IF;
-      _ignored := ${code}.put(_keys, _records, _replace, _cascades, _steps);
+      _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN ${code}.store_one(_keys[1], _records[1])
+                       ELSE ${code}.put(_keys, _records, _replace, _cascades, _steps) END;
       _ignored := ${code}.note_changed(_link, _keys);
       RETURN NULL;
     EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
@@ -56,10 +58,12 @@ DECLARE
   _items ${code}.item[] := ${code}.unpack(_parcel);
   _refusal ${code}.refusal;
 BEGIN
-  -- A record that only an action has written is in no step, and may be reached by any.
-  IF _steps IS NOT NULL THEN
-    _steps := _steps || ARRAY(SELECT ROW((_steps[1]).xid, 0, key, false, false, epoch, counter, NULL)::${code}.step
-                              FROM unnest(_items));
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step < 0) END) THEN
+    IF EXISTS (SELECT FROM ${code}.triggered_tables()) THEN
+      RETURN ROW('54000', format(
+        'a trigger that stays in the old store must see each statement, and until contract one transaction''s may write %s'
+        ' in all, counting 2 kB for each; split it up', pg_size_pretty(${stepBytes}::bigint)))::${code}.refusal;
+    END IF;
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
   _refusal := ${code}.store_whole(_link, _items, CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
@@ -71,7 +75,7 @@ BEGIN
     _ignored := ${code}.note_sequences_ahead(_link, _parcel.sequences::bigint[]);
   END IF;
   INSERT INTO ${move}.decisions
-  VALUES (_link, _run, _xid, currval(${placesName}), current_setting('switchback.reached_move', true) IS NOT DISTINCT FROM 'on')
+  VALUES (_link, _run, _xid, currval(${placesName}), coalesce(current_setting(${reached}, true), '') <> '')
   ON CONFLICT DO NOTHING;
   IF NOT FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the transaction has been given up';

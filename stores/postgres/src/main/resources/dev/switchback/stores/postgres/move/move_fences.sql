@@ -147,8 +147,13 @@ DECLARE
   _was_open boolean;
 BEGIN
   _was_open := ${code}.lock_slices(_wait_ms, _link, _epochs);
+  -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
   IF _was_open AND ${code}.owes() THEN
-    PERFORM ${code}.send_owed(_link);
+    IF ${isOld} THEN
+      PERFORM ${code}.send_owed(_link, NULL);
+    ELSIF ${code}.owed_of(_link, 1) <> '{}' THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'the values of an added column have yet to reach the old store';
+    END IF;
   END IF;
   UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
   WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
@@ -187,7 +192,7 @@ BEGIN
       stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
   WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
     AND NOT (SELECT reconciling FROM ${move}.links WHERE link = _link);
-  -- The old store may be behind by then, so it must never be the mirror again: it could have a write undone to its own record.
+  -- The old store may be behind by then, so it must never be the mirror again.
   IF FOUND AND _occasion = 'CONTRACT' THEN
     PERFORM ${code}.serve_alone(_link, _epochs[1]);
   END IF;
@@ -265,46 +270,20 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config(${kept}, concat_ws(',', ${wrapped}, ${told}, ${writer}, ${writtenLink}, ${tiesBefore}, ${markBefore}, ${rekeyed}, ${queued},
-                                        'switchback.captured', 'switchback.posts', 'switchback.wrapper'), true);
-  IF NOT ${isOld} THEN
-    PERFORM ${code}.begin_undoable('sql');
+          set_config(${kept}, concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, ${queued}, 'switchback.captured', 'switchback.posts',
+                                        'switchback.wrapper'), true);
+  IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
+    RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
+      MESSAGE = 'switchback: after a move''s cutover, an earlier release''s DataSource wrapper cannot commit';
   END IF;
   RETURN (
-    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', ${code}.undone_mark(), 'parts', json_agg(part),
-                             'undoable', NOT ${isOld})
+    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', 0, 'parts', json_agg(part), 'undoable', false)
     FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
           FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
           CROSS JOIN generate_series(0, ${buckets} - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
           GROUP BY l.link) part
     HAVING count(*) > 0);
 END $switchback$;
-
--- Before a wrapped transaction commits on the new store, it waits for the fate of the writes that it may have read.
-CREATE OR REPLACE FUNCTION ${sql}.reads_stand(_placement text, _mark bigint) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
-DECLARE
-  _own bigint := pg_current_xact_id_if_assigned()::text;
-  _links integer[] := ARRAY(SELECT link FROM ${move}.links);
-  _value ${move}.outbox.${placementPart}%TYPE := _placement;
-  _awaited tid[];
-BEGIN
-  IF _own IS NULL THEN RETURN true; END IF;
-  PERFORM ${code}.end_undoable();
-  _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = ANY (_links) AND xid % ${wide} <> _own
-                    AND (${placementPart} = _value OR _value IS NULL OR (${keyNames}) IN (SELECT * FROM unnest(${code}.own_keys()))));
-  -- Its snapshot would never show them go.
-  IF _awaited <> '{}' AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN RETURN false; END IF;
-  IF NOT ${code}.await_entries(_awaited, '2 s') THEN
-    RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has not reached the old store', HINT = 'Retry the transaction.';
-  END IF;
-  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL
-             OR (${keyNames}) IN (SELECT * FROM unnest(${code}.own_keys())) OR id > _mark + ${undoneKept})) THEN
-    RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has been undone', HINT = 'Retry the transaction.';
-  END IF;
-  RETURN true;
-END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
 
 -- name: hold
 -- Records still land meanwhile. Under an earlier release's functions they would not, so there nothing is held.

@@ -44,14 +44,14 @@ END $switchback$;
 -- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.
 CREATE FUNCTION ${code}.store_as_one(_link integer, _items ${code}.item[], _clash boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _stored boolean := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false, NULL));
+  _stored boolean := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
 BEGIN
   IF _clash AND NOT _stored AND ${code}.may_replace() THEN
-    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, true, NULL));
+    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, true));
   END IF;
   IF _clash AND NOT _stored THEN
     PERFORM set_config(${parking}, 'on', true);
-    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false, NULL));
+    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
     PERFORM set_config(${parking}, '', true);
   END IF;
   RETURN _stored;
@@ -72,9 +72,9 @@ BEGIN
   RETURN true;
 END $switchback$;
 
--- Whether it has stored these rejected items. Of those that do not clash it keeps none that may yet be undone, and only as many as
--- one call can store. Most of them merely came before the record that they need, and land at the next pass.
-CREATE FUNCTION ${code}.store_with_held_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[], _intact ${code}.key[])
+-- Whether it has stored these rejected items. Of those that do not clash it keeps only as many as one call can store.
+-- Most of them merely came before the record that they need, and land at the next pass.
+CREATE FUNCTION ${code}.store_with_held_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[])
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -90,13 +90,12 @@ BEGIN
   WHERE (${keyOfK}) IN (SELECT (i.key).* FROM unnest(_items) i)
      OR NOT EXISTS (SELECT FROM ${move}.links l JOIN ${code}.valid_fences f USING (link)
                     WHERE f.slice = ${sliceOfK} AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
-     OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter))
-     OR EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
+     OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
   SELECT count(*) < ${unitRecords} AND coalesce(sum(octet_length(record)), 0) < ${unitBytes} INTO _has_room FROM ${code}.held_back;
   WITH kept AS (
     INSERT INTO ${code}.held_back
     SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), ${move}.links l
-    WHERE l.link = _link AND l.reconciling AND (r.clash OR _has_room AND NOT i.unfit AND i.key NOT IN (SELECT unnest(_intact)))
+    WHERE l.link = _link AND l.reconciling AND (r.clash OR _has_room AND NOT i.unfit)
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
   IF (CASE WHEN _clashing > 0 THEN ${code}.store_held_back(_link, false) END) THEN

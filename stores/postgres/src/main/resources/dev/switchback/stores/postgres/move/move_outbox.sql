@@ -1,4 +1,5 @@
--- A record's way to the other store: posted by its writer, taken, and cleared or undone once move_landing.sql has answered.
+-- A record's way from the old store to the new one: posted by its writer, taken, and cleared once move_landing.sql has it.
+-- What the new store's writers post goes by move_seal.sql instead.
 -- Arrays travel as text, which both servers read alike because each entry point pins the same settings.
 
 -- name: functions
@@ -7,8 +8,7 @@ CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, reco
 CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash boolean);
 CREATE TYPE ${code}.parcel AS (
   size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
-  -- For each key, the counter past which no version has been acknowledged, where that is certain. Then, for each key, such an epoch.
-  -- Last, the sender's first mark.
+  -- Only an earlier release's functions fill this.
   settled text);
 
 -- Stores at different amendments would misread each other's records, so a parcel names its own after its stamps.
@@ -19,50 +19,43 @@ BEGIN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${code}.undone_mark() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN (SELECT coalesce(max(id), 0) FROM ${move}.undone);
-END $switchback$;
-
--- Null where the record's store serves alone, and so nothing has to be settled.
-CREATE FUNCTION ${code}.mark(k ${code}.key) RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN (SELECT (SELECT coalesce(max(id), 0) FROM ${move}.undone) FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone);
-END $switchback$;
-
 ${latePosts}
 
 -- _together ties the records to all else that the transaction writes.
 CREATE FUNCTION ${code}.post(_keys ${code}.key[], _together boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _writer text := current_setting(${writer}, true);
 BEGIN
-  IF _writer IN ('routed', 'group') THEN
-    PERFORM ${code}.require_settled(_keys), ${code}.require_undoable();
-    PERFORM ${code}.require_reads_settled(_keys[1]) WHERE _keys <> '{}';
-    _together := _writer = 'routed';
-    IF _together AND _keys <> '{}' THEN
-      PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k)), ${code}.note_step(_keys, false, true, NULL);
+  IF _keys = '{}' THEN
+    RETURN;
+  ELSIF NOT ${isOld} THEN
+    PERFORM ${code}.hold_written(_keys);
+    IF current_setting(${writer}, true) = 'routed' AND current_setting(${writtenLink}, true) <> '' THEN
+      PERFORM ${code}.note_step(_keys, false, true, NULL);
     END IF;
-  ELSIF ${isOld} AND _keys <> '{}' THEN
-    PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k));
+    RETURN;
   END IF;
+  PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k));
   INSERT INTO ${move}.outbox
 ${entries};
-  IF _writer IN ('routed', 'group') AND _keys <> '{}' THEN
-    IF NOT ${code}.triggers_changed_more() THEN
+END $switchback$;
+
+-- Each link is judged by an old shard of its own. In the old store a routed write may reach another, and then waits for that one too.
+CREATE FUNCTION ${code}.keep_to_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF current_setting(${writtenLink}, true) NOT IN ('', _link::text) THEN
+    IF ${isOld} THEN
+      PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
       RETURN;
-    ELSIF _writer = 'group' THEN
-      RAISE lock_not_available USING MESSAGE = 'a write whose triggers write other tables needs a transaction of its own';
     END IF;
-    PERFORM ${code}.post_wide();
+    RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
+      MESSAGE = 'switchback: until contract, one transaction may not write records of two of the old store''s shards';
   END IF;
+  PERFORM set_config(${writtenLink}, _link::text, true);
 END $switchback$;
 
 -- Has the agent call that schema's await_carried after the commit.
 CREATE FUNCTION ${code}.warn_of_reach(_schema text, _xid xid8) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${hearWarnings}, set_config('switchback.reached_move', 'on', true);
+  PERFORM ${hearWarnings};
   RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $switchback$;
 
@@ -92,16 +85,9 @@ BEGIN
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
-  IF NOT ${isOld} AND coalesce(current_setting(${writer}, true), '') = '' THEN
+  IF NOT ${isOld} THEN
     PERFORM ${code}.hold_written(_keys);
     RETURN;
-  ELSIF NOT ${isOld} THEN
-    PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
-    IF current_setting(${writer}, true) = 'group' THEN
-      RAISE lock_not_available USING MESSAGE = 'a write whose triggers write records needs a transaction of its own';
-    ELSIF current_setting(${writer}, true) = 'routed' THEN
-      PERFORM ${code}.require_settled(_keys);
-    END IF;
   END IF;
   IF ${manySoFar} AND current_setting(${landing}, true) IS DISTINCT FROM 'on' THEN
     IF (SELECT ${inSavepoint} FROM unnest(_keys[:1]) k, LATERAL (SELECT xmin FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v) THEN
@@ -184,18 +170,6 @@ EXCEPTION WHEN ${dataErrors} THEN
                                   unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) sent OFFSET 0) i);
 END $switchback$;
 
--- A number for each key, shared by the keys that transactions tie together. They land, or are undone, as one.
-CREATE FUNCTION ${code}.units(_link integer, _keys ${code}.key[]) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN ARRAY(
-    WITH RECURSIVE entry AS (SELECT DISTINCT ${keyNames}, xid FROM ${move}.outbox WHERE link = _link AND xid <> 0),
-    tie AS (SELECT DISTINCT a.xid, b.xid AS other FROM entry a JOIN entry b USING (${keyNames})),
-    reach AS (SELECT DISTINCT xid, xid AS root FROM entry UNION SELECT tie.other, reach.root FROM reach JOIN tie USING (xid))
-    SELECT unit FROM unnest(_keys) WITH ORDINALITY k
-    FULL JOIN (SELECT ${keyNames}, max(root) AS unit FROM entry JOIN reach USING (xid) GROUP BY ${keyNames}) u USING (${keyNames})
-    ORDER BY k.ordinality LIMIT cardinality(_keys));
-END $switchback$;
-
 -- How many of these records, from the first, fill a parcel. Null if they all leave room. A misfit travels as it was kept.
 CREATE FUNCTION ${code}.parcelful(_keys ${code}.key[]) RETURNS integer LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
@@ -210,23 +184,10 @@ BEGIN
   RETURN _fitting;
 END $switchback$;
 
--- The same for keys that are in the order of their _units, with the last unit whole.
-CREATE FUNCTION ${code}.parcelful_of_units(_keys ${code}.key[], _units bigint[], _limit integer) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
-DECLARE
-  _last integer := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
-BEGIN
-  WHILE _units[_last + 1] = _units[_last] LOOP
-    _last := _last + 1;
-  END LOOP;
-  RETURN _keys[:_last];
-END $switchback$;
-
--- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
--- new one sends whole units. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
--- With _cut_first it sends only a parcel of those, and says how many are covered if that leaves some out.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], _shuffled boolean DEFAULT false, _cut_first boolean DEFAULT false,
-  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text,
-  OUT covered integer)
+-- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead of their
+-- turn. If that leaves some of them out, it says how many are covered.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean,
+  OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel, OUT covered integer)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -235,14 +196,13 @@ DECLARE
   _fitting integer;
   _awaited ${code}.key[];
   _places integer[];
-  _settled bigint[];
+  _whole record;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
     PERFORM ${code}.require_valid(_link);
   END IF;
-  SELECT l.admitted_at, l.reconciling, (SELECT coalesce(max(id), 0) FROM ${move}.undone) INTO admitted_at, reconciling, mark
-  FROM ${move}.links l WHERE link = _link;
+  SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM ${move}.links l WHERE link = _link;
   _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
   more := cardinality(_keys) = _limit;
   IF cardinality(_keys) > 1 THEN
@@ -250,80 +210,41 @@ BEGIN
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more AND ${isOld} THEN
+  IF more THEN
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
-    _fitting := coalesce(CASE WHEN _cut_first THEN ${code}.parcelful(_awaited) END, cardinality(_awaited));
-    covered := _places[_fitting + 1] - 1;
-    _keys := ARRAY(SELECT unnest(_keys) UNION SELECT unnest(_awaited[:_fitting]));
-  ELSIF more THEN
-    _keys := ${code}.first_units(_link, _limit, _shuffled);
-  END IF;
-  IF NOT ${isOld} AND _keys <> '{}' THEN
-    IF (SELECT sum(octet_length(s.record)) FROM ${code}.steps_of(_link, _keys) s) > ${parcelBytes} THEN
-      _keys := ${code}.first_units(_link, 1, _shuffled);
-      more := true;
-    END IF;
-    steps := (SELECT array_agg(s) FROM ${code}.steps_of(_link, _keys) s);
+    _fitting := coalesce(${code}.parcelful(_awaited), cardinality(_awaited), 0);
+    _whole := ${code}.whole_transactions(_link, _awaited[:_fitting] || _keys);
+    covered := _places[least(_fitting, _whole._taken) + 1] - 1;
+    _keys := _whole._keys;
   END IF;
   IF _keys <> '{}' THEN
-    parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} THEN ${code}.units(_link, _keys) END);
-    -- Its entries are cleared before any acknowledgement, but a restart may have brought them back.
-    IF NOT ${isOld} AND take.reconciling AND NOT (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
-      _settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
-      -- Every write since the horizon has had a higher counter than it has.
-      parcel.settled := _settled || ARRAY(SELECT (SELECT h.epoch FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND h.counter >= k.settled)
-                                          FROM unnest(_keys, _settled) k(${keyNames}, settled)) || ${code}.first_mark(_link);
-    END IF;
+    parcel := ${code}.pack(_link, _keys, NULL);
   END IF;
 END $switchback$;
 
 -- Losing this in a crash only has the records sent again, so it does not wait for the disk.
-CREATE FUNCTION ${code}.clear_entries(_link integer, _stamps bigint[], _keys ${code}.key[], _epochs bigint[], _counters bigint[])
+CREATE FUNCTION ${code}.clear_entries(_link integer, _keys ${code}.key[], _epochs bigint[], _counters bigint[])
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _ignored text := set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock_shared(${structureLock})::text;
-  _transactions bigint[];
 BEGIN
-  -- A readmit may undo what it finds here, so a round from before it must not go on to acknowledge that.
-  -- Not the fence lock: a wrapped transaction holds that while it waits for this, and a handoff may be queued between the two.
-  IF NOT ${isOld} THEN
-    PERFORM FROM ${move}.links WHERE link = _link FOR KEY SHARE;
-    IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> _stamps[bucket + 1]) THEN
-      RETURN false;
-    END IF;
-  END IF;
-  WITH cleared AS (
-    DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
-      SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(${keyNames}, epoch, counter),
-        LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e))
-    RETURNING xid)
-  SELECT array_agg(DISTINCT xid) INTO _transactions FROM cleared;
-  IF _transactions IS NOT NULL THEN
-    DELETE FROM ${code}.steps WHERE NOT ${isOld} AND xid = ANY (_transactions);
+  DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
+    SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(${keyNames}, epoch, counter),
+      LATERAL (SELECT ctid FROM ${move}.outbox t
+               WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  IF FOUND THEN
     _ignored := ${code}.note_changed(_link, _keys);
   END IF;
   RETURN true;
 END $switchback$;
 
+-- Agents call an earlier release's function alike, and that one needs the stamps.
 CREATE FUNCTION ${code}.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text)
 RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
-  RETURN ${code}.clear_entries(_link, _stamps::bigint[], _keys::${code}.key[], _epochs::bigint[], _counters::bigint[]);
-END $switchback$;
-
--- These writes stand. Their writers look among the undone ones for why they may not be acknowledged.
-CREATE FUNCTION ${code}.note_unconfirmed(_link integer, _keys text, _epochs text, _counters text)
-RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM FROM ${move}.move FOR UPDATE;
-  INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason)
-  SELECT _link, ${keyOfK}, e.epoch, e.counter, e.xid % ${wide}, ${unconfirmed}
-  FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
-    LATERAL (SELECT * FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e;
-  DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
+  RETURN ${code}.clear_entries(_link, _keys::${code}.key[], _epochs::bigint[], _counters::bigint[]);
 END $switchback$;
 
 -- Locks the records, and gives the items whose version this store is still at.
@@ -337,7 +258,7 @@ BEGIN
 END $switchback$;
 
 -- Takes the mirror's records as the next version of each.
-CREATE FUNCTION ${code}.overwrite(_items ${code}.item[], _cascades text DEFAULT 'never') RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.overwrite(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
   _records ${code}.record[] := ARRAY(SELECT record FROM unnest(_items));
@@ -345,86 +266,16 @@ DECLARE
 BEGIN
   PERFORM set_config(${landing}, 'on', true);
   BEGIN
-    PERFORM ${code}.put(_keys, _records, false, _cascades);
+    PERFORM ${code}.put(_keys, _records, false);
   EXCEPTION WHEN integrity_constraint_violation THEN
     GET STACKED DIAGNOSTICS _constraint = CONSTRAINT_NAME;
     IF NOT (${code}.is_clash(SQLSTATE, _constraint) AND ${code}.may_replace()) THEN
       RAISE;
     END IF;
-    PERFORM ${code}.put(_keys, _records, true, _cascades);
+    PERFORM ${code}.put(_keys, _records, true);
   END;
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, true);
-END $switchback$;
-
--- A rule of this store's own may not let the old store's records back in. While it serves, that must wait, since a misfit would read
--- as absent. Once a rollback has closed it, they are misfits like any others.
-CREATE FUNCTION ${code}.put_back(_link integer, _items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
-  _context text;
-  _reason text;
-BEGIN
-  -- What points at a row that an undone write inserted was written with it, and goes with it.
-  PERFORM ${code}.overwrite(_items, 'alone');
-EXCEPTION WHEN OTHERS THEN
-  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-  _reason := ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context);
-  IF _reason IS NULL OR EXISTS (SELECT FROM ${move}.fences JOIN ${move}.links USING (link) WHERE link = _link AND (authority OR reconciling)) THEN
-    RAISE;
-  END IF;
-  PERFORM set_config(${landing}, 'on', true);
-  PERFORM ${code}.keep_as_misfits(_link, _items, ARRAY(SELECT DISTINCT ROW(unit, _reason, SQLERRM, false)::${code}.rejection FROM unnest(_items)));
-  PERFORM ${code}.bump(_keys, 1);
-  PERFORM ${code}.post(_keys, true);
-END $switchback$;
-
--- Nobody has been shown a refused version, because it never settled. If one has been written over since, the next round decides.
-CREATE FUNCTION ${code}.undo(_link integer, _sent ${code}.parcel, _held ${code}.parcel, _reasons text[])
-RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _theirs ${code}.item[] := ${code}.unpack(_held);
-  _ours ${code}.item[] := ARRAY(SELECT i FROM unnest(${code}.unpack(_sent)) i WHERE key IN (SELECT key FROM unnest(_theirs)));
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
-  PERFORM ${code}.require_valid(_link);
-  -- One at a time, so that a mark is past every row that has committed.
-  PERFORM FROM ${move}.move FOR UPDATE;
-  -- A readmit changes the stamp, and with it perhaps what either store holds.
-  IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> (_sent.stamps::bigint[])[bucket + 1])
-     OR cardinality(${code}.still_current(_ours)) < cardinality(_theirs)
-     OR EXISTS (SELECT FROM unnest(_ours) i, LATERAL (SELECT (i.key).*) k
-                WHERE NOT EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0)) THEN
-    RETURN;
-  END IF;
-  WITH entry AS (
-    DELETE FROM ${move}.outbox t USING (SELECT (key).*, epoch, counter, reason FROM unnest(_theirs, _reasons) h(key, epoch, counter, record, unit, unfit, reason)) k
-    WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost),
-  forgotten AS (DELETE FROM ${code}.steps WHERE xid = ANY (ARRAY(SELECT DISTINCT xid FROM entry)))
-  INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
-  DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
-  PERFORM ${code}.put_back(_link, _theirs);
-END $switchback$;
-
--- Of a version, or of an SQL transaction. Only the run of the server that took the write can say.
-CREATE FUNCTION ${code}.why_undone(_link integer, _admitted_at bigint, _mark bigint, _parts text[], _epoch bigint, _counter bigint, _xid bigint)
-RETURNS text LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
-DECLARE
-  k ${code}.key := (${code}.keys_of(_parts))[1];
-  _reason text;
-BEGIN
-  PERFORM ${code}.require_valid(_link);
-  IF (SELECT admitted_at FROM ${move}.links WHERE link = _link) <> _admitted_at THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted';
-  END IF;
-  SELECT CASE WHEN bool_or(EXISTS (SELECT FROM ${move}.undone w WHERE w.id > _mark AND w.xid = t.xid % ${wide} + ${wide})) THEN ${partly} ELSE '' END
-         || min(reason) INTO _reason FROM ${move}.undone t
-  WHERE id > _mark AND link = _link AND (xid % ${wide} = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter));
-  IF _reason IS NULL AND _mark < ${code}.undone_mark() - ${undoneKept} THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'so many writes have been undone since, that this one may have been forgotten';
-  END IF;
-  RETURN _reason;
 END $switchback$;
 
 -- name: entries
@@ -442,8 +293,8 @@ END $switchback$;
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t);
         END IF;
-        _ignored := concat(CASE WHEN _rekeyed THEN set_config(${rekeyed}, 'on', true) END,
-                           ${code}.note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1, ${code}.this_statement(_batches)));
+        _ignored := ${code}.note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
+                                      ${code}.this_statement(_batches));
       END;
     END IF;
   END IF;
@@ -452,18 +303,22 @@ END $switchback$;
 (SELECT f.epoch FROM ${code}.valid_fences f WHERE f.slice = ${sliceOfK} AND f.authority)
 
 -- name: before_write
-  _mark := ${code}.mark(_all[1]);
+  _mark := (SELECT 0 FROM unnest(_all[:1]) k JOIN ${move}.fences ON slice = ${sliceOfK} AND NOT alone);
   _ignored := set_config(${wrapped}, 'all', true);
   IF _mark IS NOT NULL THEN
-    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, _mark, NULL::text, NULL::text[])::${code}.result;
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[])::${code}.result;
+    -- A group that is one round needs no steps. In any other, a later write must not excuse an earlier one.
     IF NOT ${isOld} THEN
-      _ignored := ${code}.begin_undoable(CASE WHEN _atomic OR cardinality(_all) = 1 THEN 'routed' ELSE 'group' END);
+      _ignored := set_config(${writer}, CASE
+        WHEN NOT _atomic AND ${isPlain} AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
+        THEN 'group' ELSE 'routed' END, true);
     END IF;
   END IF;
 
 -- name: after_read
   RETURN QUERY
-    SELECT 0, 'MIRRORED', 0::bigint, mark, NULL::text, NULL::text[] FROM ${code}.mark(_keys[1]) mark WHERE mark IS NOT NULL
+    SELECT 0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[]
+    FROM unnest(_keys[:1]) k JOIN ${move}.fences ON slice = ${sliceOfK} AND NOT alone
     UNION ALL
     SELECT n::integer, 'UNSETTLED', 0, 0, NULL, NULL FROM unnest(_keys) WITH ORDINALITY k(${keyNames}, n)
     WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0);
@@ -472,5 +327,15 @@ END $switchback$;
   -- A page holds several links' records. Unless all of them are served alone, the agent checks its link's fence afterwards.
   PERFORM ${code}.epochs();
   IF (SELECT count(*) FROM ${code}.valid_fences WHERE alone AND epoch = _epochs[bucket + 1]) < (SELECT count(*) FROM ${move}.fences) THEN
-    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, ${code}.undone_mark(), NULL::text, NULL::text[])::${code}.result;
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[])::${code}.result;
   END IF;
+
+-- name: on_activation
+-- These wait for the outbox's writers, so no upgrade of the stored tables can do them. The tables served an earlier release's undoing.
+CREATE INDEX IF NOT EXISTS outbox_by_transaction ON ${move}.outbox (xid) WHERE xid <> 0;
+${dropUnused}
+
+-- name: take
+-- An earlier release's function may not give covered, and that name then finds the outer column.
+SELECT taken.* FROM (SELECT NULL::integer AS covered) absent,
+  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, ${columns} FROM ${code}.take(?, ?, ?::text[])) taken

@@ -139,7 +139,7 @@ ${inserts}
     PERFORM ${code}.set_versions(_versions);
     PERFORM ${code}.store_items(_link, ARRAY(
       SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), ROW(r.*), row_number() OVER (), false)::${code}.item
-      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})), NULL);
+      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})));
   END IF;
   IF _unread IS NOT NULL THEN
     PERFORM ${code}.keep_unread(_link, _unread, _held, _versions);

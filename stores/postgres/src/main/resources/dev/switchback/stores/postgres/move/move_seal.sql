@@ -10,13 +10,14 @@ BEGIN
 END $switchback$;
 
 -- An agent's first statement in a transaction that it will seal.
-CREATE FUNCTION ${code}.begin_held() RETURNS text LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.begin_held(_link integer) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN pg_catalog.set_config(${held}, ${code}.gaps(NULL)::pg_catalog.text, true);
+  RETURN pg_catalog.concat(pg_catalog.set_config(${held}, ${code}.gaps(_link)::pg_catalog.text, true),
+                           pg_catalog.set_config(${heldLink}, _link::pg_catalog.text, true));
 END $switchback$;
 
--- Step 0 has all of a transaction's keys. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would
--- a deferred trigger. Only the seal closes it.
+-- Notes the keys for the seal. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a deferred
+-- trigger. Only the seal closes it.
 CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer;
@@ -41,6 +42,20 @@ BEGIN
       EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
     END IF;
   END IF;
+END $switchback$;
+
+-- Another dataset's would go off at the commit, after this one's records have landed.
+CREATE FUNCTION ${code}.close_guard() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _cursor text;
+BEGIN
+  FOR _cursor IN SELECT name FROM pg_cursors WHERE starts_with(name, ${anyGuard}) LOOP
+    IF _cursor <> ${guard} THEN
+      RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
+        MESSAGE = 'switchback: until contract, one transaction may not write two datasets that have moved here';
+    END IF;
+    EXECUTE format('CLOSE %I', _cursor);
+  END LOOP;
 END $switchback$;
 
 CREATE FUNCTION ${code}.has_written() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -98,8 +113,9 @@ BEGIN
 END $switchback$;
 
 -- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there is nothing
--- to land. Nothing may fail once the slot is taken, or the link would wait for the resolver.
-CREATE FUNCTION ${code}.seal(_gaps bigint, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text,
+-- to land. Nothing may fail once the slot is taken, or the link would wait for the resolver. _lone is the key of a
+-- routed write that has changed nothing else, and so has noted nothing.
+CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text,
                              OUT prepare_as text, OUT parcel bytea)
 LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
@@ -111,36 +127,27 @@ DECLARE
   _sealer bigint;
   _packed ${code}.parcel;
   _prepares boolean;
-  _cursor text;
   _ignored text;
 BEGIN
-  IF NOT ${code}.has_written() THEN
+  IF _lone <> '' THEN
+    _keys := ARRAY[_lone::${code}.key];
+    seal.link := current_setting(${writtenLink});
+    _sealer := _own;
+  ELSIF ${code}.has_written() THEN
+    WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
+    SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
+           array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
+           array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step) FILTER (WHERE ended OR rekeyed OR step < 0)
+    INTO _keys, _links, _sealer, _steps FROM taken k;
+    seal.link := _links[1];
+    _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
+                       ${code}.require_portable(_keys), ${code}.close_guard());
+  ELSE
     _ignored := ${code}.require_current(_gaps);
     RETURN;
   END IF;
-  WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
-  SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
-         array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
-         array_agg(ROW(k.xid, step, ROW(${keyOfK}), rekeyed, ended, epoch, counter, record)::${code}.step)
-           FILTER (WHERE ended OR rekeyed)
-  INTO _keys, _links, _sealer, _steps FROM taken k;
-  seal.link := _links[1];
-  _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]));
-  FOR _cursor IN SELECT name FROM pg_cursors WHERE starts_with(name, ${anyGuard}) LOOP
-    IF _cursor <> ${guard} THEN
-      RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
-        MESSAGE = 'switchback: until contract, one transaction may not write two datasets that have moved here';
-    END IF;
-    EXECUTE format('CLOSE %I', _cursor);
-  END LOOP;
   _prepares := ${code}.must_prepare();
-
-  IF cardinality(_keys) > 1 THEN
-    _ignored := ${code}.require_portable(_keys);
-  END IF;
-  _packed := ${code}.pack(seal.link, _keys, CASE WHEN cardinality(_keys) > 1 OR _steps IS NOT NULL
-                                                      OR current_setting(${writer}, true) IS DISTINCT FROM 'routed'
-                                                 THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  _packed := ${code}.pack(seal.link, _keys, CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
             || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
   stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
@@ -168,7 +175,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass) AND ${code}.has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
-  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps);
+  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL);
 END $switchback$;
 
 CREATE OR REPLACE FUNCTION ${sql}.unseal() RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
@@ -187,8 +194,8 @@ END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit TO PUBLIC;
 
 -- name: begin_held
-SELECT ${code}.begin_held()
+SELECT ${code}.begin_held(${link})
 
 -- name: seal_held
 SET CONSTRAINTS ALL IMMEDIATE;
-SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8)
+SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8, pg_catalog.current_setting(${lone}, true))

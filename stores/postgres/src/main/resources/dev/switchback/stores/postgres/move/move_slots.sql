@@ -147,7 +147,7 @@ BEGIN
   _items := ARRAY(SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
                   WHERE i.epoch > 0 AND NOT EXISTS (
                     SELECT FROM ${state}.versions t
-                    WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
+                    WHERE ${versionMatches} AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
   _reason := CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
   PERFORM ${code}.keep_added(_parcel, _items) WHERE _reason IS NULL;
   RETURN _reason;
@@ -182,7 +182,7 @@ SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
 -- name: fences
 SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
        coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0),
-       EXISTS (SELECT FROM ${move}.outbox o WHERE o.link = l.link)
+       NOT reconciling AND EXISTS (SELECT FROM ${move}.outbox o WHERE o.link = l.link)
 FROM ${move}.links l WHERE link = ?
 
 -- name: run_of_server

@@ -3,11 +3,12 @@
 -- A record with no steps, or with writes after its last, is simply stored as it is now.
 
 -- name: functions
+-- No row is ever committed. Step 0 has all of a transaction's keys, and a row at step -1 says that some statements are left out.
 -- A step has ended once its records are here. It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
 CREATE TABLE ${code}.steps (
-  xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false, epoch bigint, counter bigint, record text,
+  xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false, record text,
   PRIMARY KEY (xid, step, ${keyNames}));
-CREATE TYPE ${code}.step AS (xid bigint, step integer, key ${code}.key, rekeyed boolean, ended boolean, epoch bigint, counter bigint, record text);
+CREATE TYPE ${code}.step AS (step integer, key ${code}.key, rekeyed boolean, ended boolean, record text);
 CREATE TYPE ${code}.progress AS (step integer, ended boolean, statement text, bytes bigint);
 
 -- Gives the step its records, and says how many bytes the transaction's steps then take. Past _most, the step does not end.
@@ -25,7 +26,7 @@ BEGIN
       UPDATE ${code}.steps t SET step = _step + 1 WHERE xid = _own AND step = _step AND ${versionMatches};
       CONTINUE;
     END IF;
-    UPDATE ${code}.steps t SET ended = true, record = _read._records[1], (epoch, counter) = (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches})
+    UPDATE ${code}.steps t SET ended = true, record = _read._records[1]
     WHERE xid = _own AND step = _step AND ${versionMatches}
     RETURNING _bytes + 100 + coalesce(octet_length(record), 0) INTO _bytes;
     IF _bytes > _most THEN
@@ -33,7 +34,7 @@ BEGIN
       EXIT;
     END IF;
   END LOOP;
-  RETURN _bytes + 1000;
+  RETURN _bytes + 2000;
 END $switchback$;
 
 -- Whether move_actions.sql is writing. A writer that could say so would hide a changed key from the old store.
@@ -55,44 +56,28 @@ END $switchback$;
 CREATE FUNCTION ${code}.note_step(_keys ${code}.key[], _rekeyed boolean, _ends boolean, _statement text) RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _so_far ${code}.progress := coalesce(nullif(current_setting(${progress}, true), ''), '(1,f,,0)')::${code}.progress;
+  _so_far ${code}.progress := nullif(current_setting(${progress}, true), '')::${code}.progress;
+  _own bigint := pg_current_xact_id()::text;
   -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
-  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes} WHEN ${keepsTables} THEN ${parcelBytes} ELSE -1 END;
+  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes} WHEN ${keepsTables} THEN ${stepBytes} ELSE -1 END;
 BEGIN
+  -- It is the first, or RESET ALL has come between.
+  IF _so_far.step IS NULL THEN
+    SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
+    FROM ${code}.steps WHERE xid = _own AND step > 0;
+  END IF;
   IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
     _so_far.step := _so_far.step + 1;
+    IF _so_far.bytes > _most AND _most >= 0 THEN
+      INSERT INTO ${code}.steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
+    END IF;
   END IF;
   IF _so_far.bytes <= _most OR _rekeyed THEN
-    INSERT INTO ${code}.steps AS t SELECT pg_current_xact_id()::text::bigint, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
+    INSERT INTO ${code}.steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
     ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
   END IF;
   IF _so_far.bytes <= _most AND _ends THEN
     _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
   END IF;
   PERFORM set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
-END $switchback$;
-
--- A record that only an action has written is in no step. It comes as one that has not ended, to say which transaction may reach it.
-CREATE FUNCTION ${code}.steps_of(_link integer, _keys ${code}.key[]) RETURNS SETOF ${code}.step LANGUAGE plpgsql STABLE AS $switchback$
-#variable_conflict use_column
-BEGIN
-  RETURN QUERY
-    WITH entry AS MATERIALIZED (
-      SELECT e.* FROM unnest(_keys) k, LATERAL (SELECT xid, ${keyNames}, epoch, counter FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e),
-    taken AS MATERIALIZED (SELECT * FROM ${code}.steps WHERE (ended OR rekeyed) AND xid = ANY (ARRAY(SELECT DISTINCT xid FROM entry)))
-    SELECT xid, step, ROW(${keyNames})::${code}.key, rekeyed, ended, epoch, counter, record FROM taken
-    UNION ALL
-    SELECT xid, 0, ROW(${keyNames})::${code}.key, false, false, epoch, counter, NULL
-    FROM (SELECT xid, ${keyNames} FROM entry WHERE xid IN (SELECT xid FROM taken) EXCEPT SELECT xid, ${keyNames} FROM taken) reached
-    JOIN entry USING (xid, ${keyNames});
-END $switchback$;
-
--- Those of the steps that lead to these items from the versions that are here.
-CREATE FUNCTION ${code}.steps_to(_items ${code}.item[], _steps ${code}.step[]) RETURNS ${code}.step[] LANGUAGE plpgsql STABLE AS $switchback$
-#variable_conflict use_column
-BEGIN
-  RETURN CASE WHEN _steps IS NOT NULL THEN ARRAY(
-    SELECT s FROM unnest(_steps) s, LATERAL (SELECT (s.key).*) k
-    WHERE s.key IN (SELECT key FROM unnest(_items))
-      AND NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (s.epoch, s.counter) OFFSET 0)) END;
 END $switchback$;

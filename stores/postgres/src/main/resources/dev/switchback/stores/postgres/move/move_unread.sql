@@ -54,7 +54,7 @@ BEGIN
   FOREACH _text IN ARRAY _unread LOOP
     k := (SELECT ROW(${keyOfR})::${code}.key FROM unnest(ARRAY[_text::${code}.written]) r);
     CONTINUE WHEN k IN (SELECT key FROM unnest(_held)) OR ${linkOfK} <> _link;
-    PERFORM ${code}.store_items(_link, ARRAY[ROW(k, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 1, true)::${code}.item], NULL)
+    PERFORM ${code}.store_items(_link, ARRAY[ROW(k, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 1, true)::${code}.item])
     FROM (SELECT) one LEFT JOIN unnest(_versions) v ON v.key = k;
     UPDATE ${move}.misfits t SET record = _text WHERE ${versionMatches};
   END LOOP;

@@ -18,7 +18,7 @@ BEGIN
   PERFORM ${code}.store_old('{}', '{}'), ${code}.post('{}', false);
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT ${isOld} THEN
-    PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link);
+    PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link), ${code}.has_written_own_tables();
   END IF;
   -- Last, because these bring their own lock_timeout.
   IF (_records[1]).${firstKeyField} IS NOT NULL THEN
@@ -29,7 +29,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.warm_courier(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM ${code}.unpack(${code}.pack(_link, '{}', ${code}.units(_link, '{}'))), ${code}.clear(_link, NULL, '{}', '{}', '{}');
+  PERFORM ${code}.unpack(${code}.pack(_link, '{}', NULL)), ${code}.clear(_link, NULL, '{}', '{}', '{}');
   PERFORM ${code}.store_newer(_link, ${code}.pack(_link, '{}', NULL)), ${code}.put('{}', '{}', false), ${code}.set_versions('{}');
   PERFORM ${code}.take(_link, 1, '{}'), ${code}.clear_own(_link, '{}', '{}', '{}');
   PERFORM ${code}.land_own(_link, -1, 0, NULL, NULL, ${code}.amendment()::text, NULL);

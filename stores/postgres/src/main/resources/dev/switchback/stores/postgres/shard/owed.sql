@@ -34,11 +34,12 @@ BEGIN
   _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE NOT ${code}.is_passed_over(ROW(k.*)::${code}.key)
                  ORDER BY ${keyNames} LIMIT _size FOR UPDATE SKIP LOCKED);
   IF _keys <> '{}' THEN
+    _keys := ${code}.payable(_keys);
     PERFORM ${code}.pay(_keys);
     RETURN cardinality(_keys);
   END IF;
   -- What was in the way of a value may have gone without a write to its record.
-  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k ORDER BY random() LIMIT 10 FOR UPDATE SKIP LOCKED);
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${code}.may_retry() ORDER BY random() LIMIT 10 FOR UPDATE SKIP LOCKED);
   PERFORM ${code}.pay(ARRAY[key]) FROM (SELECT unnest(_keys) AS key) k;
   RETURN CASE WHEN EXISTS (SELECT FROM ${code}.owed) THEN 0 ELSE -1 END;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
@@ -47,6 +48,8 @@ END $switchback$;
 
 -- name: in_one_database
 CREATE FUNCTION ${code}.must_wait(_mirror_at bigint[]) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+CREATE FUNCTION ${code}.may_retry() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT true';
+CREATE FUNCTION ${code}.payable(_keys ${code}.key[]) RETURNS ${code}.key[] LANGUAGE sql STABLE AS 'SELECT _keys';
 
 CREATE FUNCTION ${code}.is_passed_over(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -93,19 +96,37 @@ BEGIN
                  WHERE reconciling OR NOT authority AND epoch = readmit AND epoch > greatest(declined, _mirror_at[slice + 1]));
 END $switchback$;
 
-CREATE FUNCTION ${code}.is_passed_over(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+CREATE FUNCTION ${code}.may_retry() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+
+-- As many as one transaction may send.
+CREATE FUNCTION ${code}.payable(_keys ${code}.key[]) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN ${isOld} THEN _keys ELSE _keys[:coalesce(${code}.parcelful(_keys), cardinality(_keys))] END;
+END $switchback$;
+
+-- A sealed transaction has the records of one link, which its holder names.
+CREATE FUNCTION ${code}.is_passed_over(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (${linkOfK} <> nullif(current_setting(${heldLink}, true), '')::integer) IS TRUE;
+END $switchback$;
 
 CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.carry(_keys), ${code}.strike_off(_keys);
 END $switchback$;
 
--- So that no handoff overtakes a value.
-CREATE FUNCTION ${code}.send_owed(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
-DECLARE
-  _keys ${code}.key[] := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${linkOfK} = _link AND ${code}.is_served(ROW(k.*)));
+CREATE FUNCTION ${code}.owed_of(_link integer, _most integer) RETURNS ${code}.key[] LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  PERFORM ${code}.pay(_keys);
+  RETURN ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${linkOfK} = _link AND ${code}.is_served(ROW(k.*)) LIMIT _most);
+END $switchback$;
+
+-- Says whether it has got further.
+CREATE FUNCTION ${code}.send_owed(_link integer, _most integer) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ${code}.owed_of(_link, _most);
+BEGIN
+  PERFORM ${code}.pay(${code}.payable(_keys));
+  RETURN _keys <> '{}' AND NOT ${code}.is_noting();
 END $switchback$;
 
 -- A mirror's own values are about to be written over.
