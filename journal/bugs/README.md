@@ -46,8 +46,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | L16 | [A move dropped the declaration of `xml` inside a composite](xml-in-a-composite-altered.md) | fixed |
 | L16 | [Adopting an index erased the fields that `document` lacked](adoption-erases-fields.md) | fixed |
 | L17 | [A backup that was restored after a detach won over the new store's later writes](restore-after-detach-won.md) | fixed |
-| L17 | [A column that is added during a migration has one copy until amend](added-column-has-one-copy.md) | partly fixed |
-| L17 | [A write through the other layout replaced rows that were loaded past our triggers](load-replaced-by-other-layout.md) | partly fixed |
+| L17 | [A column that is added during a migration has one copy until amend](added-column-has-one-copy.md) | fixed |
+| L17 | [A write through the other layout replaced rows that were loaded past our triggers](load-replaced-by-other-layout.md) | fixed |
 | L17 | [An upgrade left the earlier functions, and their bugs, where a table had been altered](upgrade-waited-for-amend.md) | partly fixed |
 | L17 | [Renumbering a record's rows deleted or repointed another table's](renumbering-broke-references.md) | fixed |
 | L17 | [Suspected: an ETag used twice after a crash with `synchronous_commit = off`](etag-after-asynchronous-commit.md) | does not happen |
@@ -191,7 +191,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A wrapped transaction committed a value that it had computed from an undone write](write-built-on-an-undone-read.md) | fixed |
 |  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
 |  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
-|  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | open |
+|  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | fixed |
 |  | [A write whose landing cascaded into a moving dataset was acknowledged with one copy](landing-cascade-not-settled.md) | fixed for landings in an old store |
 |  | [A write's reply lacked what a new table's trigger wrote to the root's row](reply-misses-roll-up.md) | fixed |
 |  | [A write's reply was read before the deferred triggers had run](reply-came-before-deferred-triggers.md) | fixed |
@@ -217,7 +217,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [Contract's gate missed a nightly writer of the old layout, and a trigger that needs a table which goes](contract-gate-gaps.md) | partly fixed |
 |  | [DROP COLUMN ... CASCADE during a migration failed the table's writes](drop-column-cascade.md) | fixed |
 |  | [During a move's contract, neither store enforced foreign keys between records or NOT VALID checks](contract-lets-rules-lapse.md) | fixed |
-|  | [ETags stood still when a record changed with no rewrite](versions-stand-still-without-rewrite.md) | partly fixed |
+|  | [ETags stood still when a record changed with no rewrite](versions-stand-still-without-rewrite.md) | fixed |
 |  | [Every wrapped commit needed the right to log a message](wrapper-needed-the-right-to-log.md) | fixed |
 |  | [Hiding tombstones undid a team's change of its alias](alias-change-overwritten.md) | partly fixed |
 |  | [In a move's new store, another spelling of a key set off no action](respelled-key-set-off-no-action.md) | fixed |
@@ -249,3 +249,9 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A disk from before an amendment kept its own definition, or lost a renamed rule](earlier-disk-keeps-its-definitions.md) | fixed |
 |  | [`start` emptied a detached store, and an earlier disk was never filled from it](../attaching-a-detached-store.md) | fixed |
 |  | [What earlier releases left was unsafe after an upgrade](what-earlier-releases-left.md) | partly fixed |
+|  | [A MERGE that moved a row to another partition went unseen](merge-across-partitions-lost.md) | fixed |
+|  | [Rows with a null record key were missing after cutover](null-key-left-behind.md) | fixed |
+|  | [Two writes that each broke a deferred rule passed together](shared-commit-passed-a-rule.md) | fixed |
+|  | [A domain inside a composite was checked in UTC](hidden-domain-checked-in-utc.md) | fixed |
+|  | [A virtual column changed every record, and no index or ETag](virtual-column-left-index-stale.md) | fixed |
+|  | [A value meant something else on the new release, and verification agreed](text-read-as-another-value.md) | fixed |

@@ -1,5 +1,5 @@
 # A write through the other layout replaced rows that were loaded past our triggers
-Status: partly fixed. Row: L17.
+Status: fixed. Row: L17.
 
 ## Who found it
 It was left over from [the advised repair](repair-takes-stale-side.md).
@@ -45,3 +45,9 @@ Three fixes were worked through on paper, and none was built:
 - Refusing every write through the other layout while the triggers are off is complete. It also stops all of the shard's routed writes for as long as the load takes.
 - Asking after the mirror who replaced the snapshot's rows needs their `xmax`. The mirror locks a root and then writes it in a subtransaction, so that is often a multixact, which SQL cannot tell from a transaction's id. It also misses a loaded row that the mirror deleted.
 - Locking the record's rows with `NOWAIT` before the mirror ends the wait, but misses a load that commits while the statement runs. To keep the order of locks it must go into each form of the mirror.
+
+## The fix that closed it
+The first of those three was built, since it alone is complete. While a capture trigger is off on a table or one of its partitions, a write through the other layout gets `55000`, and a routed one 503.
+Turning the triggers on again waits for the load, so from then on the snapshot shows all of it, and the comparison above is enough.
+A fourth idea, to lock the loaded table before the mirror, fails as the third does: the statement's snapshot is older than any trigger's lock.
+`BypassTest.whileALoadMayBeRunningTheOtherLayoutTakesNoWrite` holds it.

@@ -1,5 +1,5 @@
 # A write whose document the index rejects is acknowledged like any other
-Status: open. Row: W5. Checks: none
+Status: fixed. Row: W5. Checks: none
 
 ## Who found it
 The manual admitted it. An independent reviewer (a model) listed it.
@@ -26,3 +26,18 @@ None.
 
 ## What failed on the way
 Nothing was tried.
+
+## The fix that closed it
+Check: `loss-rejected-document-not-found`. The index got a tombstone in the document's place, so a search by any other field missed the record.
+
+The courier now sends it again without the field that OpenSearch names, down to one member of an object (`Shortening`). Where the error names none, as when an analyzer throws, it tries the
+document without each field in turn, longest first, 16 times at most. Where `document` itself fails, the shard asks for each column by itself, and leaves out those that fail. The record stays a misfit, which verification excuses.
+
+| Option | Verdict |
+|---|---|
+| Drop the longest fields until it fits | An innocent field would go, and an alias may hide documents by that one. |
+| Refuse a write whose `document` fails | Each write would make its documents before it commits, and starting an index would fail valid writes. |
+| Refuse strict searches while there is such a misfit | One client's value would stop every search. |
+
+Tests: `IndexCourierTest.aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed`, `FeedTest.aFailingDocumentKeepsTheFieldsThatCanBeMade`, and `WritingTest` for the names.
+Left: a tombstone still stands in if no single field is to blame. A layout from before this release keeps its function, and so its tombstone for a failing query, until it is rebuilt.

@@ -24,3 +24,7 @@ Each well layout is asked about twice every 30 s, in case a slow agent has shut 
 Using the serving layout's closed index was rejected on paper: it is deleted whenever that layout is found well.
 
 Left: a layout that does not serve, and is behind without being suspended, keeps its aliases open.
+
+## Later: a layout that is behind
+Check: `loss-side-alias-answers-behind`. The guard of the side aliases asked only whether the layout was suspended. It now has the serving guard's rule: shut if suspended or long behind, and open only once it is known to be current.
+Merging the two guards was weighed and left: the serving one opens as part of a switch, and has other intervals. `IndexOutageTest` tries both causes.

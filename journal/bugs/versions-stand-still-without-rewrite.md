@@ -1,5 +1,5 @@
 # ETags stood still when a record changed with no rewrite
-Status: partly fixed. Row: new. Checks: `version-stands-still-after-renamed-label` `ddl-add-column-needs-controllers` `ddl-attach-waits-for-open-writer`
+Status: fixed. Row: new. Checks: `version-stands-still-after-renamed-label` `ddl-add-column-needs-controllers` `ddl-attach-waits-for-open-writer`
 
 ## Who found it
 An independent tester (a model) of [the fix for rewrites](version-stood-still.md).
@@ -41,3 +41,19 @@ What is left:
 - During a migration a renamed label, an amended field or a detached partition changes no version. In a move both stores would have to take the epoch together.
 
 A table that was made or renamed in the transaction that attached it was [taken for a new, empty partition](loaded-partition-taken-for-new.md).
+
+## Later: no tag matches meanwhile, and a migration gets its epoch
+Check: `loss-etag-stands-still`. A request with a tag now asks `tags_stand()` first. While an epoch is owed a write's tag matches nothing, and a read is answered with a version that no tag can spell, and so with no `ETag`.
+The first idea for that version was `0.0`, but an unwritten record has it. A conditional read costs one more round trip, which was not measured. Other requests ask nothing.
+
+A split now watches its types and fields as a lone layout does, and gets its epoch by a readmit. In a move both stores must show the same versions, so `amend` brings the epoch.
+
+| Option for a move | Verdict |
+|---|---|
+| Write every record again | As long as the copy, for each added column. |
+| A readmit | Links are readmitted at different epochs, and a store has one least epoch. |
+| Raise every fence with the amendment | Built first. A raise closes the link, which then sends all the values that it owes at once; three cases of `AmendTest` failed. |
+| Give out an epoch that no fence takes | Taken. A move's counters never start again, so no version repeats. |
+
+So in a move the shown epoch can be ahead of the stored one. A write's reply shows it too, and its own parcel carries the stored one: the mirror would have declined each.
+`StaleTagsTest` covers one layout, a split and a move. After an enum's value is renamed in a move, each `If-Match` gets 412 until `amend`.

@@ -71,6 +71,7 @@ abstract class MigrationVerb extends ChangingVerb {
                         status,
                         "misfits",
                         "displaced_writes",
+                        "keyless_rows",
                         "suspended",
                         "verdict_void",
                         "schema_changed",

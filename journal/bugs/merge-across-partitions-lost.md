@@ -1,0 +1,29 @@
+# A MERGE that moved a row to another partition went unseen
+Status: fixed. Checks: `server-merge-across-partitions-lost` `server-merge-across-partitions-not-searched`
+
+## How it showed
+The write was acknowledged, got no version, reached neither the other layout nor an index, and was reverted by a rollback.
+
+## Cause
+The server moves a row by a delete and an insert. After `UPDATE` the transition tables show it as updated. After `MERGE` they show it as deleted and inserted, and the statement triggers
+for those fire only if the `MERGE` has such actions too. Releases 15 and 18 agree.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Capture every insert and delete of a partitioned table by row | No state, but each load and purge would be mirrored row by row. |
+| Look for `MERGE` in `current_query()` | It misses functions and prepared statements. |
+| A `BEFORE UPDATE` row trigger on the partition key | A later trigger of the user's may change the key again, and each update would lock its row twice. |
+| Skip a row only if a statement trigger of its kind has begun | An `INSERT` that calls a function which runs the `MERGE` looks the same. |
+| Keep the state in a sequence's `currval`, which no role can set | It does not roll back, so a failed update would make later deletes look like changes of key. |
+| Capture deleted rows while an update is under way, and inserted ones once a row has left | Taken (`moved_rows.sql`). |
+
+Such a row also counts as a change of key, so the guards against cascades in the other layout hold.
+
+## Cost
+An upsert deletes nothing, so it pays one look at a setting for each row. An `UPDATE` that moves rows has them captured twice, once row by row. Neither was measured.
+The state is a setting. A role that may write the table and clears it in the middle of its own `MERGE` hides that row, until verification names it.
+
+## Test
+`WriteFormsTest` draws 25 forms of write, bare or inside a trigger, a block or another statement, on a plain, a partitioned and a twice partitioned table. It runs them with one layout and on
+both sides of the cutover of a split and a move, against a twin, and checks the rows and the versions. It found no other form that is missed.
