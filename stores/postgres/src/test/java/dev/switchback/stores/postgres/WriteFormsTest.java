@@ -37,7 +37,7 @@ class WriteFormsTest {
             to:
               keep: [owners]
               create: |
-                %s
+                -- stubs
               tables: {stubs: {record_key: [owner], rows: 'SELECT r.id AS owner, s.* FROM record r, jsonb_to_recordset(r.slips) s(n integer, state text, cents integer)'}}
               record: |
                 SELECT id, (SELECT coalesce(jsonb_agg(to_jsonb(s) - 'owner' ORDER BY n, state), '[]') FROM stubs s WHERE owner = o.id) AS slips
@@ -82,7 +82,7 @@ class WriteFormsTest {
     void noFormOfWriteGoesUnseen(Way way, Shape shape, long seed) throws SQLException {
         String schema = Fixtures.text("forms/schema.sql").replace("-- slips", shape.table("slips"));
         String plan = way == Way.SPLIT
-                ? PLAN.formatted(shape.table("stubs"))
+                ? PLAN.replace("-- stubs", shape.table("stubs"))
                 : "{dataset: {owners: [id], slips: [owner]}, to: {}}";
         String newTable = way == Way.SPLIT ? "stubs" : "slips";
         try (Migrating adopted = way.adopt(schema, plan);
