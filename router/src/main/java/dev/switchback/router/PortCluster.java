@@ -69,7 +69,7 @@ final class PortCluster implements Cluster {
         loop.runOnContext(_ -> {
             Budget.Share share = unbounded.admit(() -> false);
             Future.succeededFuture(share)
-                    .compose(call::apply)
+                    .compose(call)
                     .andThen(_ -> share.release())
                     .onComplete(reply::complete, reply::completeExceptionally);
         });

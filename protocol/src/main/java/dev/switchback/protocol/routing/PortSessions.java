@@ -10,7 +10,7 @@ public record PortSessions(List<Group> groups) {
     public static final String PATH = "/v1/port/sessions";
     public static final PortSessions NONE = new PortSessions(List.of());
 
-    /** @param withLogins has the router try each role's password on the move's new store, which may take seconds */
+    /** With logins, the router tries each role's password on the move's new store, which may take seconds. */
     public static String path(String dataset, boolean withLogins) {
         return PATH + "?dataset=" + dataset + "&logins=" + withLogins;
     }

@@ -22,14 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class Landing implements Entry.Sealed {
     private static final String RETRY = "40001";
 
-    private enum Column {
-        LINK,
-        RUN,
-        TRANSACTION,
-        STAMPS,
-        PREPARE_AS,
-        PARCEL
-    }
+    // The columns of the seal's row.
+    private static final int LINK = 0;
+    private static final int RUN = 1;
+    private static final int TRANSACTION = 2;
+    private static final int STAMPS = 3;
+    private static final int PREPARE_AS = 4;
+    private static final int PARCEL = 5;
 
     private final Cluster cluster;
     private final String dataset;
@@ -41,20 +40,18 @@ final class Landing implements Entry.Sealed {
     private Landing(Cluster cluster, String dataset, List<byte @Nullable []> row, byte[] parcel) {
         this.cluster = cluster;
         this.dataset = dataset;
-        this.link = Integer.parseInt(text(row, Column.LINK));
+        this.link = Integer.parseInt(text(row, LINK));
         Seal seal = new Seal(
-                epoch(text(row, Column.RUN)),
-                Long.parseLong(text(row, Column.TRANSACTION)),
-                Stream.of(text(row, Column.STAMPS).split(","))
-                        .map(Landing::epoch)
-                        .toList());
+                epoch(text(row, RUN)),
+                Long.parseLong(text(row, TRANSACTION)),
+                Stream.of(text(row, STAMPS).split(",")).map(Landing::epoch).toList());
         this.transaction = new Sealed(seal, List.of(Base64.getEncoder().encodeToString(parcel)));
-        this.prepareAs = row.get(Column.PREPARE_AS.ordinal()) == null ? null : text(row, Column.PREPARE_AS);
+        this.prepareAs = row.get(PREPARE_AS) == null ? null : text(row, PREPARE_AS);
     }
 
     /** Null if the seal found nothing to land. */
     static @Nullable Landing of(Cluster cluster, String dataset, List<byte @Nullable []> row) {
-        byte[] parcel = row.get(Column.PARCEL.ordinal());
+        byte[] parcel = row.get(PARCEL);
         return parcel == null ? null : new Landing(cluster, dataset, row, parcel);
     }
 
@@ -118,7 +115,7 @@ final class Landing implements Entry.Sealed {
         return new Epoch(Long.parseLong(text));
     }
 
-    private static String text(List<byte @Nullable []> row, Column column) {
-        return new String(Objects.requireNonNull(row.get(column.ordinal())), StandardCharsets.US_ASCII);
+    private static String text(List<byte @Nullable []> row, int column) {
+        return new String(Objects.requireNonNull(row.get(column)), StandardCharsets.US_ASCII);
     }
 }

@@ -79,6 +79,8 @@ BEGIN
   END IF;
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
+    -- Only a warning tells that the wait was cancelled.
+    PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
   END IF;
   RETURN true;
 END $switchback$;
