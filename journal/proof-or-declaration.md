@@ -37,4 +37,4 @@ A trigger that is put on a table outside the dataset during a split changes none
 A trigger's plain arithmetic on a column that holds a sequence's value, with no call, is not seen. Nor is anything that the application does.
 
 ## Tests
-`OwnPlacementTest`, `MovedBehaviourTest`, `AmendedSequenceTest`, `ChangedKeysTest.howeverTheRecordIsSpelled` and `StaleReadsTest`.
+`OwnPlacementTest`, `MovedBehaviourTest`, `AmendedSequenceTest`, `ChangedKeysTest.howeverTheRecordIsSpelled` and `StaleReadsTest`. Each failed before the change.

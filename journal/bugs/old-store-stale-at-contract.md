@@ -1,5 +1,5 @@
 # A move's old tables answered stale reads while contract waited to drop them
-Status: fixed for roles that read by a grant; partly fixed for the tables' owner; open for superusers. Row: R7. Checks: `move-stale-at-contract` `steps-old-store-lost-while-contract-waits`
+Status: fixed for roles that read by a grant, and [later](stale-reads-at-contract.md) for the others. Row: R7. Checks: `move-stale-at-contract` `steps-old-store-lost-while-contract-waits`
 
 ## Who found it
 An independent tester (a model).

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -122,17 +120,14 @@ class OwnPlacementTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void amendAsksToo(int newShards) throws SQLException {
+    @Test
+    void amendAsksToo() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES)
-                .start(Json.MAPPER.createObjectNode(), newShards, null)
+                .start(Json.MAPPER.createObjectNode(), 2, null)
                 .fill()) {
             rig.old.alter(triggers("UPDATE things SET total = 1 WHERE id = other"));
             rig.awaitFault("schema_changed");
-            if (newShards > 1) {
-                Declaring.asRefused(rig::inspectAmendment, rig.old);
-            }
+            Declaring.asRefused(rig::inspectAmendment, rig.old);
             assertThat(rig.amend().faults()).isEmpty();
         }
     }

@@ -12,14 +12,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** In a split, some writes reach the other layout only when their statement ends, and so after its triggers. */
 class StaleReadsTest {
-    private static final String SCHEMA = """
-            CREATE TABLE years (year int PRIMARY KEY);
-            CREATE TABLE terms (term text PRIMARY KEY, year int REFERENCES years ON DELETE CASCADE);
-            CREATE TABLE unrelated (n int);
-            CREATE TABLE staff (id int PRIMARY KEY, name text, terms text[] NOT NULL);
-            CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$;
-            CREATE TRIGGER look AFTER UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION look()""";
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             terms     | PERFORM FROM staff           | REFERENCES terms ON DELETE CASCADE | 'same' | true
@@ -32,9 +24,7 @@ class StaleReadsTest {
             """)
     void aTriggerThatMayReadWhatIsBehindIsRefusedUntilItIsDeclared(
             String table, String body, String key, String label, boolean isRefused) throws SQLException {
-        try (Rig rig = new Rig(
-                        SCHEMA.formatted(body.replace("++", "||"), table),
-                        Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+        try (Rig rig = new Rig(schema(table, body.replace("++", "||")), Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
                 .adopt()) {
             Plan plan = plan(key, label);
             if (isRefused) {
@@ -43,6 +33,16 @@ class StaleReadsTest {
             }
             assertThatCode(() -> rig.rehearse(plan)).doesNotThrowAnyException();
         }
+    }
+
+    private static String schema(String table, String body) {
+        return """
+            CREATE TABLE years (year int PRIMARY KEY);
+            CREATE TABLE terms (term text PRIMARY KEY, year int REFERENCES years ON DELETE CASCADE);
+            CREATE TABLE unrelated (n int);
+            CREATE TABLE staff (id int PRIMARY KEY, name text, terms text[] NOT NULL);
+            CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$;
+            CREATE TRIGGER look AFTER UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION look()""".formatted(body, table);
     }
 
     private static Plan plan(String key, String label) {
