@@ -26,6 +26,7 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -168,6 +169,14 @@ public final class LinkWork implements Workplace {
         return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
     }
 
+    private List<Blocker> cutoverBlockers(SideLook old, SideLook next, Standing ofOld) {
+        List<Blocker> blockers = new ArrayList<>(old.scriptsUnknownTo(next));
+        if (ofOld.fences().stream().anyMatch(Standing.Fence::authority)) {
+            blockers.addAll(ends.next().side().obstaclesToCutover());
+        }
+        return List.copyOf(blockers);
+    }
+
     private Optional<Look> joined(SideLook old, SideLook next) {
         Standing ofOld = old.standing();
         Standing ofNew = next.standing();
@@ -189,7 +198,7 @@ public final class LinkWork implements Workplace {
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
                         old.facts().contractBlockers(),
-                        progress.verifiedRound() == 0 ? List.of() : old.scriptsUnknownTo(next),
+                        progress.verifiedRound() == 0 ? List.of() : cutoverBlockers(old, next, ofOld),
                         old.facts().endingKeys()),
                 new MoveFacts(
                         ofOld.alone() && !ofOld.suspended(),

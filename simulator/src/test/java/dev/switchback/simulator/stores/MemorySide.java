@@ -1,5 +1,6 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -101,6 +102,11 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                 0,
                 Duration.ZERO,
                 disk.move != null && disk.move.amendment < amendmentOf(orders)));
+    }
+
+    @Override
+    public List<Blocker> obstaclesToCutover() {
+        return List.of();
     }
 
     @Override

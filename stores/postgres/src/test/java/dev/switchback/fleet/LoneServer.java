@@ -7,11 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** One of a fleet's PostgreSQL servers without the rest of the fleet. It stops with the JVM, or when {@code stopping} is run. */
 public record LoneServer(
         String address, String owner, String ownerPassword, String superuserPassword, Runnable stopping) {
-    public static LoneServer start() throws IOException, InterruptedException {
+    public static LoneServer start(String... settings) throws IOException, InterruptedException {
         Folder folder = new Folder(Files.createTempDirectory("switchback-store-test"));
         PostgresInstall install = PostgresInstall.newest();
         try (var _ = folder.lock();
@@ -26,6 +27,7 @@ public record LoneServer(
             command.command().addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical"));
             // With a fleet's limit, the store's tests leave 8 GB of log on the disk.
             command.command().addAll(List.of("-c", "max_wal_size=1GB"));
+            Stream.of(settings).forEach(setting -> command.command().addAll(List.of("-c", setting)));
             Process process = command.start();
             Thread atExit = new Thread(() -> stop(process, folder.root()));
             Runtime.getRuntime().addShutdownHook(atExit);

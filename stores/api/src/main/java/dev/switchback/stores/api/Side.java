@@ -1,6 +1,8 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
+import java.util.List;
 import java.util.Optional;
 
 /** One end of a link: its records in the old store, or in the new. Every call may fail with a {@link StoreException}. */
@@ -33,6 +35,9 @@ public interface Side {
      * @param oldFingerprint for the new store, {@link SideLook#fingerprint} of the old one
      */
     Optional<SideLook> look(DatasetOrders orders, String oldFingerprint);
+
+    /** Of the new store: what would have it refuse transactions that the old one takes. */
+    List<Blocker> obstaclesToCutover();
 
     /** Gives the server the move's structures, unless it has them. An earlier move's leftovers go first. */
     void install(DatasetOrders orders, LockAttempt attempt);

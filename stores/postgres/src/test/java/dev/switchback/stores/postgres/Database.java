@@ -62,6 +62,11 @@ final class Database implements AutoCloseable {
         return new Database(OwnServers.orElse(Second.SERVER, Database::startServer), "", "");
     }
 
+    /** For a test that has {@link OwnServers}. */
+    static Database newStoreThatCannotPrepare() throws SQLException {
+        return new Database(OwnServers.orElse(SERVER, () -> startServer("max_prepared_transactions=0")), "", "");
+    }
+
     /** On the same server. */
     Database emptySibling() throws SQLException {
         return new Database(server, "", "");
@@ -284,9 +289,9 @@ final class Database implements AutoCloseable {
         application.close();
     }
 
-    private static LoneServer startServer() {
+    private static LoneServer startServer(String... settings) {
         try {
-            LoneServer server = LoneServer.start();
+            LoneServer server = LoneServer.start(settings);
             asSuperuser(server, "CREATE ROLE application LOGIN PASSWORD " + Sql.literal(server.ownerPassword()));
             asSuperuser(
                     server,

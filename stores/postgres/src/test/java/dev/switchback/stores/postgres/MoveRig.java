@@ -55,6 +55,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -633,7 +634,10 @@ final class MoveRig implements AutoCloseable {
         try (HeldSession session = begin(sql)) {
             return switch (session.commit()) {
                 case Verdict.No no ->
-                    DataReply.failed(no.cause() == Verdict.Cause.MISFIT ? 422 : 503, no.sqlState(), no.message());
+                    DataReply.failed(
+                            no.cause() == Verdict.Cause.MISFIT ? 422 : 503,
+                            no.cause().name().toLowerCase(Locale.ROOT),
+                            no.sqlState() + ": " + no.message());
                 case Verdict.Yes(String unconfirmed)
                 when unconfirmed != null -> DataReply.failed(504, "08007", unconfirmed);
                 default -> new DataReply.Served(List.of());

@@ -257,7 +257,8 @@ class MoveTest {
 
     @Test
     void aRoutedWriteGoesAheadOfABacklog() throws Exception {
-        adopt("INSERT INTO boxes SELECT generate_series(6, 3000)").start().fill();
+        // A smaller transaction would travel whole.
+        adopt("INSERT INTO boxes SELECT generate_series(6, 20001)").start().fill();
         // With its entries never cleared, the backlog never ends.
         String outbox = Names.of(Fixtures.DATASET).move() + ".outbox";
         rig.old.alter(
@@ -267,7 +268,7 @@ class MoveTest {
 
         Rig.served(rig.send(Kind.PATCH, "3000", "{\"note\": \"routed\"}"));
 
-        assertThat(rig.next.getFirst().texts("SELECT note FROM boxes WHERE id >= 2999 ORDER BY id"))
+        assertThat(rig.next.getFirst().texts("SELECT note FROM boxes WHERE id IN (2999, 3000) ORDER BY id"))
                 .containsExactly(null, "routed");
         rig.old.alter("CREATE OR REPLACE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'");
         assertStoresAgree();

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
@@ -105,6 +106,19 @@ class ParcelBytesTest {
         assertThat(keysOf(outbox.take(List.of(List.of("46")))))
                 .contains("(45)", "(46)")
                 .doesNotContain("(43)");
+    }
+
+    @Test
+    void noWriteLeavesARecordThatNoAgentCouldHold() throws SQLException {
+        rig.stopAgent();
+        rig.old.write("UPDATE boxes SET label = repeat('x', 33500000) WHERE id = 1");
+
+        for (String write : List.of(
+                "UPDATE boxes SET label = repeat('x', 40000000) WHERE id = 2",
+                "INSERT INTO parts SELECT 1, generate_series(1, 100), repeat('x', 1000)",
+                "DO 'BEGIN FOR n IN 1 .. 128 LOOP INSERT INTO parts VALUES (1, n, repeat(''x'', 1000)); END LOOP; END'")) {
+            assertThatThrownBy(() -> rig.old.write(write)).hasFieldOrPropertyWithValue("SQLState", "54000");
+        }
     }
 
     private static List<String> keysOf(Outbox.Taken taken) {

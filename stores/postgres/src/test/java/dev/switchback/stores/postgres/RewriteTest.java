@@ -106,8 +106,7 @@ class RewriteTest {
             }
             rig.stopAgent();
             Side side = rig.side(inOld);
-            side.shard()
-                    .authority()
+            (inOld ? side.shard().authority() : rig.holding())
                     .write(List.of(rig.operation(Operation.Kind.PATCH, List.of("1"), "{}")), Rig.PATIENT.patience());
             Ranges ranges = side.ranges();
             Parcel parcel = ranges.pack(KEYS);

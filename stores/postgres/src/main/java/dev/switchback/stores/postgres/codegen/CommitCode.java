@@ -23,6 +23,8 @@ public final class CommitCode {
                 .with("preparedPrefix", Sql.literal("switchback:" + names.dataset() + ":"))
                 .with("anyGuard", Sql.literal(GUARD))
                 .with("guard", Sql.literal(GUARD + (names.dataset().hashCode() & Integer.MAX_VALUE)))
+                .with("notedWriters", names.setting("noted_writers"))
+                .with("mayBecome", scope.render("move/move_preparing#may_become"))
                 .with("holdMillis", HOLD_MILLIS)
                 .with("runOfServer", scope.render("move/move_slots#run_of_server"));
     }
@@ -32,6 +34,7 @@ public final class CommitCode {
                 "\n",
                 scope.render("move/move_decisions#functions"),
                 scope.render("move/move_slots#functions"),
+                scope.render("move/move_preparing#functions"),
                 scope.render("move/move_seal#functions"));
     }
 }

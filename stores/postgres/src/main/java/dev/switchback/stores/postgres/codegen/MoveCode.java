@@ -29,6 +29,9 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final int UNIT_BYTES = 16 << 20;
 
+    /** The largest record that SQL may leave in the old store. An agent with the usual heap can read twice that. */
+    private static final int RECORD_BYTES = 32 << 20;
+
     /** The most that the steps of an SQL transaction may take. Its further statements land as their sum. */
     private static final int STEP_BYTES = 8 << 20;
 
@@ -113,6 +116,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("unitRecords", UNIT_RECORDS)
                 .with("unitBytes", UNIT_BYTES)
                 .with("stepBytes", STEP_BYTES)
+                .with("recordBytes", RECORD_BYTES)
                 .with("wroteMore", FurtherRecords.CODE)
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("keepsTables", blueprint.old().adopted())

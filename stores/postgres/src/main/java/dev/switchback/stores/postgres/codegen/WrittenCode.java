@@ -51,7 +51,9 @@ final class WrittenCode {
                 // A move fences plain SQL until the server is readmitted.
                 .with("noting", blueprint.move() == null ? render(byEvent(this::notes), "noting") : "");
         if (blueprint.move() != null) {
-            filled = filled.with("each", scope.render("move/move_outbox#written"));
+            filled = filled.with(
+                    "each",
+                    scope.with("isRoot", table.equals(blueprint.old().root())).render("move/move_outbox#written"));
         } else if (blueprint.migration() == null) {
             filled = filled.with("each", scope.render(TEMPLATES + "only_layout"));
         } else if (blueprint.old().has(table.name())) {

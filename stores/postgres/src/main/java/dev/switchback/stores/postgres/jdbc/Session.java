@@ -3,7 +3,6 @@ package dev.switchback.stores.postgres.jdbc;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -100,35 +99,9 @@ public final class Session implements AutoCloseable {
         envelope = next;
     }
 
-    /** Another transaction takes its place, or a pooler would give the server session to someone who waits for this one's rows. */
-    public void prepare(String name) {
-        execute("SET LOCAL client_min_messages = warning; PREPARE TRANSACTION " + Sql.literal(name) + "; BEGIN");
-    }
-
-    /** Ends the open transaction, and then a prepared one, in the same server session. */
-    public void finishPrepared(String name, boolean commits) {
-        execute(finishing(name, commits));
-        began = false;
-    }
-
-    /** The same for one that another session has prepared. Only its role may finish it. */
-    public void finishPreparedAs(String role, String name, boolean commits) {
-        try {
-            execute("SET ROLE " + role + "; " + finishing(name, commits) + "; RESET ROLE");
-        } catch (StoreException e) {
-            execute("ROLLBACK; RESET ROLE");
-            throw e;
-        } finally {
-            began = false;
-        }
-    }
-
-    private static String finishing(String name, boolean commits) {
-        return "COMMIT; " + (commits ? "COMMIT" : "ROLLBACK") + " PREPARED " + Sql.literal(name);
-    }
-
-    public void rollBack(String lastStatements) {
-        execute(lastStatements + "\nROLLBACK");
+    /** For statements that end the transaction in their own way. */
+    public void endWith(String statements) {
+        execute(statements);
         began = false;
     }
 

@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.codegen.CommitCode;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -38,7 +39,24 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
 
     @Override
     public void remove(LockAttempt attempt) {
-        site.installed().filter(Installed::moving).ifPresent(installed -> remove(installed, attempt));
+        site.installed().filter(Installed::moving).ifPresent(installed -> {
+            rollBackOrphans();
+            remove(installed, attempt);
+        });
+    }
+
+    /** Their locks would keep the new store from being emptied, and the old one no longer remembers its decisions. */
+    private void rollBackOrphans() {
+        try (Session session = site.server().brief()) {
+            List<PreparedTransaction> orphans = session.query(
+                    CommitCode.addTo(site.names().scope(), site.names()).render("move/move_preparing#orphans"),
+                    PreparedTransaction::read);
+            // Asked afterwards, so that none is a later move's.
+            if (!orphans.isEmpty()
+                    && Moving.read(session, site.names()).filter(isMeant).isPresent()) {
+                orphans.forEach(orphan -> orphan.finish(session.begin(""), false));
+            }
+        }
     }
 
     private void remove(Installed installed, LockAttempt attempt) {

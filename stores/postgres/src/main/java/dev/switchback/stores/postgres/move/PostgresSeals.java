@@ -17,13 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Calls the functions of move_slots.sql. The place of a lost transaction is its slot, and that of a prepared one the server's run. */
 final class PostgresSeals implements Seals {
-    /** It does not exist, or it is busy. */
-    private static final Set<String> FINISHED_BY_ANOTHER = Set.of("42704", "55000");
-
     private final Site site;
     private final int link;
     private final Takeover takeover;
@@ -89,23 +85,18 @@ final class PostgresSeals implements Seals {
 
     @Override
     public void finish(Unfinished prepared, boolean landed) {
-        record Preparer(String name, String role) {}
         Seal seal = prepared.seal();
         try (Session session = session()) {
             // In this very session, since a restore may revive a transaction for which the answer no longer holds.
             session.begin("")
                     .query(
                             scope.render("move/move_slots#preparer"),
-                            row -> new Preparer(row.getString(1), row.getString(2)),
+                            PreparedTransaction::read,
                             link,
                             seal.run().value(),
                             seal.transaction(),
                             prepared.place())
-                    .forEach(preparer -> session.finishPreparedAs(preparer.role(), preparer.name(), landed));
-        } catch (StoreException e) {
-            if (!FINISHED_BY_ANOTHER.contains(e.code())) {
-                throw e;
-            }
+                    .forEach(each -> each.finish(session, landed));
         }
     }
 

@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
+import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.jdbc.Ending;
@@ -98,6 +99,22 @@ public record PostgresSide(
     public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
         site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
         return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
+    }
+
+    @Override
+    public List<Blocker> obstaclesToCutover() {
+        String writers = "[]";
+        try (Session old = takeover.peerOf().apply(link).server().background()) {
+            if (old.hasRelation(site.names().move() + ".port_writers")) {
+                writers = old.texts(site.names().scope().render("move/move_preparing#writers"))
+                        .getFirst();
+            }
+        }
+        try (Session session = site.server().background()) {
+            return Preparing.of(
+                            session, Installed.require(session, site.names()).tables(), writers)
+                    .againstCutover();
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class Sealing implements Ending {
         Scope scope = CommitCode.addTo(names.scope(), names).with("link", link);
         begin = scope.render("move/move_seal#begin_held");
         seal = scope.render("move/move_seal#seal_held");
-        unseal = scope.fill("SELECT ${code}.unseal();");
+        unseal = scope.fill("SELECT ${code}.unseal(); ROLLBACK");
     }
 
     @Override
@@ -49,7 +50,9 @@ public final class Sealing implements Ending {
         } else {
             Transaction transaction = sealed.getFirst();
             if (transaction.preparedAs() != null) {
-                session.prepare(transaction.preparedAs());
+                // Another takes its place, or a pooler would give the session to someone who waits for this one's rows.
+                session.execute("SET LOCAL client_min_messages = warning; PREPARE TRANSACTION "
+                        + Sql.literal(transaction.preparedAs()) + "; BEGIN");
             }
             committer.commit(transaction);
         }
@@ -76,16 +79,16 @@ public final class Sealing implements Ending {
             if (preparedAs == null) {
                 session.commit("");
             } else {
-                session.finishPrepared(preparedAs, true);
+                session.endWith(PreparedTransaction.finishing(preparedAs, true));
             }
         }
 
         @Override
         public void rollBack() {
             if (preparedAs == null) {
-                session.rollBack(unseal);
+                session.endWith(unseal);
             } else {
-                session.finishPrepared(preparedAs, false);
+                session.endWith(PreparedTransaction.finishing(preparedAs, false));
             }
         }
     }

@@ -16,6 +16,7 @@ import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.catalog.Shadows;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
@@ -73,6 +74,16 @@ record Destination(
         session.begin("ISOLATION LEVEL REPEATABLE READ");
         clearAbandonedMove();
         Remarks remarks = new Remarks();
+        Preparing preparing = Preparing.of(session, List.of(), "[]");
+        preparing
+                .againstCutover()
+                .forEach(blocker ->
+                        remarks.warn(blocker.code(), "cutover will be refused: " + blocker.message(), blocker.next()));
+        if (!preparing.allowed()) {
+            remarks.note(
+                    "max_prepared_transactions is 0 in the new store. Between cutover and contract a transaction needs it if it is"
+                            + " SERIALIZABLE and writes, or writes other tables there too.");
+        }
         Unpacker unpacker = new Unpacker(session, release, origin.cargo(), remarks);
         Expansion.requireNewNames(session, plan);
         // The plan's SQL may end in a comment, or without a semicolon.

@@ -87,6 +87,7 @@ BEGIN
     ELSIF ${code}.is_port() THEN
       IF strpos(_told, format('<%s>', _link.link)) = 0 THEN
         _told := set_config(${told}, format('%s<%s>', _told, _link.link), true);
+        PERFORM ${code}.note_port_writer();
         PERFORM ${code}.tell_port(json_build_object('layout', (SELECT layout FROM ${state}.state), 'parts', json_build_array(
           json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[${buckets}])))));
       END IF;

@@ -45,6 +45,7 @@ DECLARE
   _side text;
   _named boolean;
   _alone boolean;
+  _wrote_much boolean;
   _ignored text := ${code}.note_writer();
 BEGIN
 ${ending}

@@ -286,9 +286,19 @@ END $switchback$;
 -- name: written
   IF _keys <> '{}' THEN
     _ignored := ${code}.capture(_keys);
+    -- The sizes are as stored, and compression makes a value at most 255 times smaller.
+    IF ${isOld} AND TG_OP <> 'DELETE' THEN
+      IF _wrote_much IS NULL THEN
+        _wrote_much := (SELECT CASE WHEN ${isRoot} THEN max(pg_column_size(t.*)) ELSE sum(pg_column_size(t.*)) END
+                        FROM ${newRows} t) > 65536;
+      END IF;
+      IF _wrote_much OR NOT ${isRoot} THEN
+        _ignored := ${code}.require_carriable(_keys, _wrote_much);
+      END IF;
+    END IF;
     IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND NOT ${code}.is_acting() THEN
       DECLARE
-        _rekeyed boolean := false;
+        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
       BEGIN
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t);

@@ -86,15 +86,10 @@ BEGIN
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
 END $switchback$;
 
--- Only the role that prepared a transaction may finish it.
-CREATE FUNCTION ${code}.may_finish(_role name) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
-  SELECT pg_has_role(_role, CASE WHEN current_setting('server_version_num')::integer < 160000 THEN 'MEMBER' ELSE 'SET' END)
-$switchback$;
-
 -- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its very end.
 CREATE FUNCTION ${code}.must_prepare() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _role text := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
                      WHEN ${code}.has_written_own_tables() THEN 'also writes other tables' END;
 BEGIN
@@ -105,7 +100,8 @@ BEGIN
   IF current_setting('max_prepared_transactions') = '0' THEN
     RAISE feature_not_supported USING MESSAGE = _what,
       HINT = 'Set max_prepared_transactions on the new store''s servers, and restart them.';
-  ELSIF NOT ${code}.may_finish(_role) THEN
+  ELSIF NOT pg_has_role(_role, ${mayBecome}) THEN
+    -- Only the role that prepared a transaction may finish it.
     RAISE feature_not_supported USING MESSAGE = _what || ', and the agents could not finish one of this role''s',
       HINT = format('In the new store, run GRANT %I TO %I.', _role, current_user);
   END IF;

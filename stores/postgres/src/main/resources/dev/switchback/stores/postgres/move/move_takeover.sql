@@ -22,4 +22,4 @@ SELECT pg_advisory_xact_lock(${fenceLock}) WHERE EXISTS (SELECT FROM ${code}.val
 SET LOCAL lock_timeout = '2s'
 
 -- name: served_elsewhere
-SELECT DISTINCT link FROM ${code}.valid_fences WHERE NOT authority
+SELECT DISTINCT link FROM ${move}.fences WHERE NOT authority

@@ -29,6 +29,21 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- In the old store: one that no agent could hold would stop its link. Reading a record costs as much as it is long, so this does it
+-- only if the statement _wrote_much, and at every 64th version of one that grows by small rows.
+CREATE FUNCTION ${code}.require_carriable(_keys ${code}.key[], _wrote_much boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (
+    SELECT FROM (SELECT k.* FROM unnest(_keys) k
+                 WHERE (SELECT _wrote_much OR counter % 64 = 0 FROM ${state}.versions t WHERE ${versionMatches})
+                   AND (SELECT NOT alone FROM ${move}.fences WHERE slice = ${sliceOfK}) OFFSET 0) k
+    WHERE ${code}.fitting(ARRAY[ROW(k.*)::${code}.key], ${recordBytes}) IS NOT NULL)
+  THEN
+    RAISE program_limit_exceeded USING HINT = 'Make it smaller, or write it once the move has ended.',
+      MESSAGE = format('switchback: during a move, a record may take %s as text', pg_size_pretty(${recordBytes}::bigint));
+  END IF;
+END $switchback$;
+
 CREATE FUNCTION ${code}.is_bulk(_xid bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN EXISTS (SELECT FROM ${move}.outbox WHERE xid = _xid AND xid <> 0 OFFSET ${unitRecords});

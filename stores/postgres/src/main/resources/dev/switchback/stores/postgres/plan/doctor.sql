@@ -103,6 +103,16 @@ checks(level, "check", message, fix) AS (
          'set autovacuum = on in the server''s settings, and reload them'
   FROM defaults WHERE name = 'autovacuum' AND value = 'off'
   UNION ALL
+  SELECT 'warning', name,
+         'max_prepared_transactions is 0, so between a move''s cutover and its contract this store refuses a write that is SERIALIZABLE or also writes other tables',
+         'set it to max_connections, here and on the standbys, and restart them'
+  FROM defaults WHERE name = 'max_prepared_transactions' AND value = '0'
+    AND EXISTS (SELECT FROM pg_class WHERE relname ~ '^slot_\d+_0$' AND relnamespace::regnamespace::text ~ '^"?switchbackmv_')
+  UNION ALL
+  SELECT DISTINCT 'failure', 'prepared_right', format('%s cannot finish a transaction that %I has prepared for a move', me, owner),
+         format('GRANT %I TO %s', owner, me)
+  FROM pg_prepared_xacts, names WHERE database = current_database() AND starts_with(gid, 'switchback:') AND NOT pg_has_role(owner, 'MEMBER')
+  UNION ALL
   SELECT 'warning', 'connections', format('%s leaves room for %s connections, and an agent may open %s', bound, greatest(free, 0), wanted), fix
   FROM room, given WHERE free < wanted AND NOT pooled
   UNION ALL

@@ -7,6 +7,9 @@ CREATE TABLE ${move}.decisions (
   reached boolean NOT NULL DEFAULT false, -- its landing wrote another moving dataset
   PRIMARY KEY (link, run, xid));
 
+-- In the old store: the roles that have written through the port, since cutover must know whose transactions it would have to prepare.
+CREATE TABLE ${move}.port_writers (role name, serializable boolean, PRIMARY KEY (role, serializable));
+
 -- The rest is used in the new store. A seal gives whole records, so it asks for this, which only agents can read.
 CREATE TABLE ${move}.pass (pass text PRIMARY KEY);
 INSERT INTO ${move}.pass VALUES (md5(gen_random_uuid()::text || gen_random_uuid()::text));

@@ -1,0 +1,76 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.fleet.FleetProcess;
+import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.job.Operator;
+import dev.switchback.protocol.data.SqlTicket;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The last release is stopped in a move's window, while the new store has committed writes that the old one has yet to judge. */
+class TakeoverIT extends MoveScenario {
+
+    @BeforeAll
+    static void buildTheLastRelease() throws IOException, InterruptedException {
+        LastRelease.build();
+    }
+
+    @Override
+    boolean beginsAsLastRelease() {
+        return true;
+    }
+
+    /** Two links, so that one's agent must not upgrade the new store from under the other. */
+    @Override
+    FleetSpec fleetSpec() {
+        return new FleetSpec(1, 2, 2, Map.of(Side.NEW.store, 1));
+    }
+
+    @Test
+    void eachIsSettledAsThatReleaseWouldHave() {
+        List<Long> ids = LongStream.range(ANN, ANN + 4).boxed().toList();
+        ids.forEach(id -> records.put(id, employee(history(1))).expect(201));
+        startWithAuthority(Side.NEW);
+        cluster.fleet().processes().stream()
+                .filter(process -> !process.role().equals("postgres"))
+                .map(FleetProcess::name)
+                .forEach(cluster::stop);
+        try (SqlSession old = new SqlSession(cluster.shards(), 0)) {
+            old.run("""
+                    CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE check_violation; END';
+                    CREATE TRIGGER refuse BEFORE UPDATE ON employees FOR EACH ROW
+                    WHEN (NEW.pay_history -> 0 ->> 'gross' = '99') EXECUTE FUNCTION refuse()""");
+        }
+        SqlSession earlierWrapper = session(Side.NEW);
+        earlierWrapper.run(wrappedWrite(ANN, 99));
+        earlierWrapper.run(wrappedWrite(ANN + 1, 2));
+        earlierWrapper.run(wrappedWrite(ANN + 2, 2));
+
+        cluster.restartWhatIsDown();
+        operator.use(Operator.Program.THIS_BUILD);
+
+        putUntilAcknowledged(ANN + 3, 3);
+        List<String> expected = List.of("1", "2", "2", "3");
+        assertThat(ids.stream().map(id -> payIn(Side.NEW, id).getFirst())).isEqualTo(expected);
+        assertThat(ids.stream().map(this::payInTheOldStore)).isEqualTo(expected);
+        assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("0A000");
+    }
+
+    private String payInTheOldStore(long id) {
+        try (SqlSession shard = new SqlSession(cluster.shards(), (int) (id % 2))) {
+            return shard.text(selectPay(id));
+        }
+    }
+
+    private static String wrappedWrite(long id, int gross) {
+        return "BEGIN; %s; UPDATE employees SET pay_history = '%s' WHERE id = %d; COMMIT"
+                .formatted(SqlTicket.beginStatement(DATASET).replace("?", "'" + id + "'"), history(gross), id);
+    }
+}
