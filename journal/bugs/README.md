@@ -255,3 +255,5 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A domain inside a composite was checked in UTC](hidden-domain-checked-in-utc.md) | fixed |
 |  | [A virtual column changed every record, and no index or ETag](virtual-column-left-index-stale.md) | fixed |
 |  | [A value meant something else on the new release, and verification agreed](text-read-as-another-value.md) | fixed |
+|  | [Transactions were cut by size](transactions-cut-by-size.md) | fixed |
+|  | [After a move's cutover, an undone write was heard, read or kept in part](../sealing-a-commit.md) | fixed |
