@@ -88,8 +88,7 @@ record MemoryOutbox(MemorySide side) implements Outbox {
 
     private boolean isNews(Cargo.Item item) {
         Disk disk = side.disk();
-        boolean higher =
-                !disk.versions.containsKey(item.key()) || disk.isHigher(item.key(), item.version());
+        boolean higher = !disk.versions.containsKey(item.key()) || disk.isHigher(item.key(), item.version());
         return higher && !new MemoryTombstones(side).isSpent(item.key(), item.version());
     }
 

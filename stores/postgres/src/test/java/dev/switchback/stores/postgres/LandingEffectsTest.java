@@ -1,11 +1,9 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
@@ -155,12 +153,11 @@ class LandingEffectsTest {
     }
 
     @Test
-    void aCascadingDeleteThatIsInFlightWhenBothServersRestartLands() throws SQLException {
+    void aCascadingDeleteWhoseCommitIsLostWhenBothServersRestartComesBack() throws SQLException {
         Database next = move(PAYSLIPS).cutOver().next.getFirst();
         Scope names = Names.of(Fixtures.DATASET).scope();
+        rig.lose("DELETE FROM teams WHERE id = 1");
         rig.forgetTheOldRun();
-        next.write("BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")
-                + "; DELETE FROM teams WHERE id = 1; COMMIT");
         // What a restart of the new server leaves for its readmit.
         next.alter(names.fill("UPDATE ${move}.links SET doubt = true"));
 
@@ -229,21 +226,25 @@ class LandingEffectsTest {
     }
 
     @Test
-    void theNewStoreRefusesWhatNoUndoingCouldTakeBackInItsOwnTables() throws SQLException {
-        Database next = move(BUDGETS).cutOver().next.getFirst();
-        next.alter(PAYSLIPS + "CREATE TABLE rooms (team integer CONSTRAINT used_by REFERENCES teams);"
-                + "GRANT ALL ON payslips, rooms TO application");
+    void whatAWriteDoesToTheNewStoresOwnTablesStandsOrFallsWithIt() throws SQLException {
+        Database next = move(BUDGETS + "GRANT ALL ON teams, members TO clerk")
+                .cutOver()
+                .next
+                .getFirst();
+        next.alter(PAYSLIPS + "CREATE TABLE rooms (team integer REFERENCES teams); GRANT ALL ON rooms TO clerk");
 
-        assertThat(rig.send(Kind.DELETE, "1", null).toString()).contains("409", "paid_to");
-        assertThatThrownBy(() -> rig.wrapped("DELETE FROM teams WHERE id = 1")).hasMessageContaining("paid_to");
-        assertThatThrownBy(() -> rig.wrapped("UPDATE members SET id = 11 WHERE id = 10"))
-                .hasMessageContaining("paid_to");
-        assertThatThrownBy(() -> rig.wrapped("INSERT INTO teams VALUES (4); INSERT INTO rooms VALUES (4)"))
-                .hasMessageContaining("used_by");
-
+        assertThat(rig.send(Kind.DELETE, "1", null).toString()).contains("422", "budgets");
         assertThat(next.texts("TABLE payslips")).containsExactly("10", "20", "30");
-        Rig.served(rig.wrapped("UPDATE teams SET site = 'west' WHERE id = 2; UPDATE payslips SET member = 30"));
+
         Rig.served(rig.send(Kind.DELETE, "2", null));
+        try (HeldSession session = rig.begin(next.connectClerk(), """
+                UPDATE members SET id = 11 WHERE id = 10; INSERT INTO teams VALUES (4); INSERT INTO rooms VALUES (4)""")) {
+            session.commit();
+            assertThat(session.isPrepared()).isTrue();
+        }
+        assertThat(next.texts("TABLE payslips UNION ALL TABLE rooms ORDER BY 1"))
+                .containsExactly("4", "11", "30");
+        assertStoresAgree();
     }
 
     @ParameterizedTest
