@@ -19,10 +19,5 @@
       <artifactId>scram-common</artifactId>
       <version>3.4</version>
     </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -7,6 +7,7 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.router.RouterNode;
+import dev.switchback.router.sql.PasswordFile;
 import dev.switchback.router.sql.SqlPort;
 import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
@@ -167,19 +168,32 @@ final class NodeVerbs {
                 description = "Where it takes PostgreSQL connections. Beyond loopback it needs TLS.")
         private @Nullable String sqlListen;
 
+        @Option(
+                names = "--sql-passwords",
+                paramLabel = "FILE",
+                description =
+                        "Lines of \"role\" \"password\", as in PgBouncer's auth_file. These roles log in by SCRAM.")
+        private @Nullable Path sqlPasswords;
+
         Router() {
             super("router", 7410);
         }
 
         @Override
         AutoCloseable start(NodeConfig config) throws Exception {
+            if (sqlListen == null && sqlPasswords != null) {
+                throw new ProblemException(400, "usage", "--sql-passwords needs --sql-listen");
+            }
             if (sqlListen == null) {
                 return RouterNode.start(config, null);
             }
             URI address = root().nodeUrl(sqlListen);
             TlsOptions.requireFit(this, config.tls(), "--sql-listen", address);
             return RouterNode.start(
-                    config, new SqlPort.Options(new InetSocketAddress(address.getHost(), address.getPort()), Map.of()));
+                    config,
+                    new SqlPort.Options(
+                            new InetSocketAddress(address.getHost(), address.getPort()),
+                            sqlPasswords == null ? Map.of() : PasswordFile.read(sqlPasswords)));
         }
     }
 

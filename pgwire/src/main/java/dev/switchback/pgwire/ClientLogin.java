@@ -96,7 +96,7 @@ public final class ClientLogin extends ByteToMessageDecoder {
         boolean hasTls = context.pipeline().get(SslHandler.class) != null;
         if (code == Frontend.CANCEL_REQUEST) {
             expectsNothing = true;
-            var _ = host.cancel(Wire.require(body, CANCEL_BYTES).readLong()).whenComplete((_, _) -> context.close());
+            var _ = host.cancel(Wire.require(body, CANCEL_BYTES).readLong()).whenComplete((_, _) -> hangUp(context));
         } else if (code >>> 16 == Frontend.PROTOCOL_3 >>> 16) {
             start(context, code, body);
         } else if (code != Frontend.TLS_REQUEST && code != Frontend.GSS_REQUEST) {
@@ -182,14 +182,15 @@ public final class ClientLogin extends ByteToMessageDecoder {
         } else {
             expectsNothing = true;
             var _ = scram.verify(body.toString(ISO_8859_1))
-                    .whenCompleteAsync(
-                            (last, _) -> conclude(context, new Credentials(parameters, knownPassword), last),
+                    .exceptionally(_ -> Optional.empty())
+                    .thenAcceptAsync(
+                            last -> conclude(context, new Credentials(parameters, knownPassword), last),
                             context.executor());
         }
     }
 
-    private void conclude(ChannelHandlerContext context, Credentials credentials, @Nullable Optional<String> last) {
-        if (last == null || last.isEmpty()) {
+    private void conclude(ChannelHandlerContext context, Credentials credentials, Optional<String> last) {
+        if (last.isEmpty()) {
             refuse(context, wrongPassword(credentials));
         } else if (context.channel().isActive()) {
             ask(context, Backend.SASL_FINAL, last.get());
@@ -240,6 +241,10 @@ public final class ClientLogin extends ByteToMessageDecoder {
     /** A failed handshake or a reset, which only the peer can mend. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        hangUp(context);
+    }
+
+    private static void hangUp(ChannelHandlerContext context) {
         var _ = context.close();
     }
 }

@@ -75,7 +75,7 @@ public record Diagnostic(Map<Character, String> fields) {
         return new Diagnostic(changed);
     }
 
-    /** @param type {@link Backend#ERROR} or {@link Backend#NOTICE} */
+    /** The type is {@link Backend#ERROR} or {@link Backend#NOTICE}. */
     public void writeTo(ByteBuf out, char type) {
         int begun = Wire.begin(out, type);
         fields.forEach((field, value) -> Wire.writeText(out.writeByte(field), value));

@@ -75,7 +75,13 @@ public final class Dialer {
     }
 
     static void closeUnless(Future<?> done, Channel channel, Duration within) {
-        Future<?> timer = channel.eventLoop().schedule(() -> channel.close(), within.toMillis(), TimeUnit.MILLISECONDS);
+        Future<?> timer = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = channel.close();
+                        },
+                        within.toMillis(),
+                        TimeUnit.MILLISECONDS);
         var _ = done.addListener(_ -> timer.cancel(false));
     }
 

@@ -87,7 +87,8 @@ public final class ServerLogin extends ChannelInboundHandlerAdapter {
         if (step == Backend.ACCEPTED) {
             requireJudged();
         } else if (step == Backend.SASL) {
-            ScramProver prover = scram = new ScramProver(credentials.password());
+            ScramProver prover = new ScramProver(credentials.password());
+            scram = prover;
             send(channel, out -> Frontend.saslStart(out, SaltedPasswords.MECHANISM.getName(), prover.first()));
         } else if (step == Backend.SASL_CONTINUE && scram != null) {
             var _ = scram.answer(data.toString(ISO_8859_1)).whenComplete((answer, failure) -> {

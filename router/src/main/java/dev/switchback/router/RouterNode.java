@@ -37,7 +37,7 @@ public final class RouterNode implements AutoCloseable {
         this.limits = limits;
     }
 
-    /** @param sql where it takes PostgreSQL connections, if it does */
+    /** It takes PostgreSQL connections only if it is told where. */
     public static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql) {
         return start(config, sql, Limits.DEFAULT);
     }
@@ -52,9 +52,17 @@ public final class RouterNode implements AutoCloseable {
         Gauge.builder("switchback.router.connection.bytes", budget::connectionBytes)
                 .register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
-        SqlPort port = null;
+        SqlPort opened = null;
         boolean listening = false;
         try {
+            if (sql != null) {
+                SessionRoom room = new SessionRoom(budget, limits.connectionBytes());
+                Gauge.builder("switchback.router.sql.bytes", room::usedBytes).register(server.metrics());
+                RoutedDatabases databases =
+                        new RoutedDatabases(new PortCluster(server, config, routes, limits), System.getenv());
+                opened = SqlPort.start(sql, config.tls(), databases, room, new Peers(config, roll), server.metrics());
+            }
+            SqlPort port = opened;
             server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
@@ -67,25 +75,23 @@ public final class RouterNode implements AutoCloseable {
                 return request -> {
                     connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
-                    api.handle(request);
+                    if (port == null || !Peers.servesCancel(request, server.door(), port)) {
+                        api.handle(request);
+                    }
                 };
             });
-            if (sql != null) {
-                SessionRoom room = new SessionRoom(budget, limits.connectionBytes());
-                Gauge.builder("switchback.router.sql.bytes", room::usedBytes).register(server.metrics());
-                RoutedDatabases databases =
-                        new RoutedDatabases(new PortCluster(server, config, routes, limits), System.getenv());
-                port = SqlPort.start(sql, config.tls(), databases, room, server.metrics());
-            }
             listening = true;
         } finally {
             if (!listening) {
                 server.close();
             }
+            if (!listening && opened != null) {
+                opened.stop();
+            }
         }
         roll.start();
         DataReply.warmUp();
-        return new RouterNode(server, roll, budget, port, limits);
+        return new RouterNode(server, roll, budget, opened, limits);
     }
 
     /** By the table that the router holds, so no controller has to be up. */

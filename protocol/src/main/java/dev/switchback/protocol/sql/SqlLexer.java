@@ -1,7 +1,5 @@
 package dev.switchback.protocol.sql;
 
-import java.util.Locale;
-
 /**
  * A cursor over the tokens of SQL, which passes white space and comments. It allocates nothing unless asked for a
  * token's text, and reads any text in one pass.
@@ -89,7 +87,20 @@ public final class SqlLexer {
     }
 
     public String lowerCase() {
-        return text().toLowerCase(Locale.ROOT);
+        return folded(text());
+    }
+
+    /** As the server folds a name: beyond ASCII, a character may be one byte of several. */
+    public static String folded(String name) {
+        char[] letters = name.toCharArray();
+        for (int i = 0; i < letters.length; i++) {
+            letters[i] = folded(letters[i]);
+        }
+        return new String(letters);
+    }
+
+    private static char folded(char c) {
+        return c >= 'A' && c <= 'Z' ? (char) (c - 'A' + 'a') : c;
     }
 
     /** Whether the token is this keyword, which is given in lower case. */
@@ -98,8 +109,7 @@ public final class SqlLexer {
             return false;
         }
         for (int i = 0; i < keyword.length(); i++) {
-            char c = sql.charAt(start + i);
-            if ((c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c) != keyword.charAt(i)) {
+            if (folded(sql.charAt(start + i)) != keyword.charAt(i)) {
                 return false;
             }
         }

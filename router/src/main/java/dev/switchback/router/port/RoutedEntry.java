@@ -64,6 +64,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public String doubtSql(long transactionId) {
+        return SqlTicket.doubtStatement(dataset, transactionId);
+    }
+
+    @Override
     public String unsettledSql() {
         return unsettledSql;
     }

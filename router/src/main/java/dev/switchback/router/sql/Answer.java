@@ -80,7 +80,8 @@ final class Answer {
 
     /** Its first value, or nothing. */
     String text() {
-        return rows.isEmpty() || !(textRows().getFirst().getFirst() instanceof String first) ? "" : first;
+        byte[] first = rows.isEmpty() ? null : rows.getFirst().getFirst();
+        return first == null ? "" : new String(first, ISO_8859_1);
     }
 
     boolean isFalse() {

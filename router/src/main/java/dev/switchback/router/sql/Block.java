@@ -1,20 +1,38 @@
 package dev.switchback.router.sql;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The transaction block that the client believes itself in. A server hears of it only with its first statement.
  *
- * @param modes as its BEGIN gave them
+ * @param modes such as {@code read only}, with no two that say different things of one matter
  * @param hasFailed the port refused that first statement, so no server knows that the block has failed
  */
-record Block(boolean isOpen, String modes, boolean hasFailed) {
-    static final Block NONE = new Block(false, "", false);
-    static final Block FAILED = new Block(true, "", true);
+record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
+    static final Block NONE = new Block(false, List.of(), false);
+    static final Block FAILED = new Block(true, List.of(), true);
 
-    Block begun(String moreModes) {
-        return new Block(true, moreModes.isEmpty() ? modes : moreModes, false);
+    Block begun(List<String> moreModes) {
+        List<String> all = new ArrayList<>(modes);
+        for (String mode : moreModes) {
+            all.removeIf(earlier -> matterOf(earlier).equals(matterOf(mode)));
+            all.add(mode);
+        }
+        return new Block(true, all, false);
+    }
+
+    private static String matterOf(String mode) {
+        return mode.endsWith("deferrable") ? "deferrable" : mode.substring(0, mode.indexOf(' '));
+    }
+
+    boolean readsOneSnapshot() {
+        return modes.contains("read only")
+                && (modes.contains("isolation level repeatable read")
+                        || modes.contains("isolation level serializable"));
     }
 
     String beginSql() {
-        return modes.isEmpty() ? "BEGIN" : "BEGIN " + modes;
+        return modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes);
     }
 }

@@ -79,7 +79,8 @@ final class Carried {
     }
 
     private void read(Upstream server, Runnable then) {
-        long asOf = changesAskedAbout = changes;
+        long asOf = changes;
+        changesAskedAbout = asOf;
         Answer state = server.run(READ_STATE, String.join("\n", clues.settings()));
         server.whenQuiet(() -> {
             if (state.succeeded()) {
@@ -167,7 +168,8 @@ final class Carried {
 
     /** A statement that the next server rejects fails when it is used. A setting that it rejects ends the session. */
     void restore(Upstream next, Restored then) {
-        if (anchorUnasked() instanceof String held) {
+        String held = anchorUnasked();
+        if (held != null) {
             then.accept(Errors.cannotFollow(held));
         } else if (hasRun) {
             // Only the next server's functions can tell what the last one's may have done.

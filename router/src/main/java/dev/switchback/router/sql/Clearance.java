@@ -1,6 +1,7 @@
 package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Clearance {
     private long asked;
     private long cleared;
 
+    private boolean asksAhead;
     private @Nullable Waiter waiter;
     private @Nullable Diagnostic refusal;
 
@@ -31,11 +33,12 @@ final class Clearance {
         this.entry = entry;
     }
 
-    /** @param showsResults its results will most likely wait, so the vouch should run beside it */
+    /** If its results will most likely have to wait, the vouch runs beside it. */
     void noteSent(boolean showsResults) {
         if (entry.mode() == Entry.Mode.NEW) {
             reads++;
             due = showsResults ? reads : due;
+            asksAhead |= showsResults;
         }
     }
 
@@ -69,13 +72,14 @@ final class Clearance {
     }
 
     /** Why what is held may never be shown, if nobody has been told. */
-    @Nullable
-    Diagnostic refusal() {
-        return refusal;
+    Optional<Diagnostic> refusal() {
+        return Optional.ofNullable(refusal);
     }
 
+    /** Once for all the statements that have just been sent. */
     void askAhead() {
-        if (entry.mode() == Entry.Mode.NEW) {
+        if (asksAhead) {
+            asksAhead = false;
             ask();
         }
     }
@@ -95,7 +99,8 @@ final class Clearance {
         if (isClear() || asked >= due || refusal != null) {
             return;
         }
-        long covered = asked = reads;
+        long covered = reads;
+        asked = covered;
         CompletableFuture<Boolean> call = entry.mode() == Entry.Mode.NEW
                 ? entry.vouch()
                 : entry.settleReads().thenApply(_ -> true);

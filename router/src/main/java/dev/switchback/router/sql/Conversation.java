@@ -71,6 +71,11 @@ final class Conversation implements Transactions.Host {
     }
 
     @Override
+    public void forgetReplies() {
+        copying = midResult = false;
+    }
+
+    @Override
     public void close(Diagnostic why) {
         close.accept(why);
     }
@@ -97,19 +102,27 @@ final class Conversation implements Transactions.Host {
     /** Sends replies before their request has ended. */
     private void show() {
         Transaction transaction = transactions.current();
+        boolean isAwaited = eager || replies.isFull();
+        if (transaction != null && isAwaited) {
+            transaction.clearance.ask();
+        }
         if (transaction == null || transaction.clearance.isClear()) {
             // A notice alone is not worth the chance to run the transaction again.
-            if (eager || replies.isFull() || !replies.holdsResult() || !replies.canRewind()) {
+            if (isAwaited || !replies.holdsResult() || !replies.canRewind()) {
                 replies.send(eager);
                 hasNotice = false;
             }
-        } else if (transaction.clearance.refusal() instanceof Diagnostic refusal && (eager || replies.isFull())) {
+        } else if (isAwaited) {
+            transaction.clearance.refusal().ifPresent(refusal -> refuseToShow(transaction, refusal));
+        }
+    }
+
+    /** Where the port itself waits for the server, what it goes on to do will meet the refusal too, if it can go on. */
+    private void refuseToShow(Transaction transaction, Diagnostic refusal) {
+        if (!paused && !inbox.isMidMessage() && !replies.isMidMessage()) {
+            transactions.refuseUncleared(transaction, refusal, this::resume);
+        } else if (!paused || copying || replies.isFull()) {
             close(transaction.stage == Stage.OPEN ? refusal : Errors.unknownOutcome(refusal.message()));
-        } else if (eager || replies.isFull()) {
-            transaction.clearance.ask();
-            if (transaction.clearance.isClear()) {
-                show();
-            }
         }
     }
 
@@ -160,6 +173,7 @@ final class Conversation implements Transactions.Host {
     }
 
     private void sendAsItIs(Message message, Upstream server) {
+        transactions.endReplay();
         accept(message, true);
         server.forward(message.bytes(), message.isWhole(), null);
     }
@@ -185,13 +199,14 @@ final class Conversation implements Transactions.Host {
             accept(message, false);
             pause();
             eager = false;
-            transactions.endRequest(message == Message.END_OF_QUERY, this::ready);
+            transactions.endRequest(message.endsQuery(), this::ready);
         } else if (replies.hasFailed() || "dcf".indexOf(type) >= 0) {
             accept(message, false);
         } else if (type == Frontend.FLUSH) {
             accept(message, false);
             eager = true;
-            if (transactions.current() instanceof Transaction transaction) {
+            Transaction transaction = transactions.current();
+            if (transaction != null) {
                 transaction.server.hurry();
             }
         } else {
@@ -215,22 +230,31 @@ final class Conversation implements Transactions.Host {
 
     private void serve(Message message, Statement statement) {
         boolean runs = runs(message);
-        boolean ends = statement.kind() == Kind.COMMIT || statement.kind() == Kind.ROLLBACK;
+        boolean worksInFailedBlock = statement.kind() == Kind.COMMIT
+                || statement.kind() == Kind.ROLLBACK
+                || (statement.kind().isControl() && message.type() == Frontend.DESCRIBE);
+        boolean isOurs = statement.kind().isControl() || (runs && prepared.dropsUnsent(statement));
         Upstream server = seat.server();
-        Entry entry = transactions.current() instanceof Transaction open ? open.entry : seat.entry();
-        if (message.type() == Frontend.CLOSE && transactions.current() == null) {
+        Transaction open = transactions.current();
+        Entry entry = open == null ? seat.entry() : open.entry;
+        if (message.type() == Frontend.CLOSE && open == null) {
             closeUnopened(message, statement, server);
-        } else if (transactions.block().hasFailed() && !ends) {
+        } else if (!worksInFailedBlock
+                && (transactions.block().hasFailed() || (isOurs && server != null && server.hasFailed()))) {
             accept(message, false);
-            report(Errors.IN_FAILED_BLOCK);
-        } else if (statement.kind().isControl() || (runs && prepared.dropsUnsent(statement))) {
+            transactions.refuse(Errors.IN_FAILED_BLOCK);
+        } else if (message.piece() != null && transactions.takesModes(statement)) {
+            accept(message, false);
+            prepared.note(message, statement, false);
+        } else if (isOurs) {
             accept(message, false);
             standIn(message, statement);
         } else if (server == null || entry == null) {
             inbox.giveBack(message);
             findStore();
         } else {
-            Transaction transaction = transactions.openFor(statement.kind(), server, entry);
+            boolean isAlone = message.type() == Frontend.QUERY && !inbox.hasMorePieces();
+            Transaction transaction = transactions.openFor(statement.kind(), isAlone, server, entry);
             if (waitsAtGate(message)) {
                 inbox.giveBack(message);
                 return;
@@ -292,7 +316,8 @@ final class Conversation implements Transactions.Host {
     }
 
     private void inTurn(Runnable answer, @Nullable Runnable undo) {
-        if (transactions.current() instanceof Transaction transaction) {
+        Transaction transaction = transactions.current();
+        if (transaction != null) {
             transaction.server.inTurn(answer, undo);
         } else {
             answer.run();
@@ -313,11 +338,11 @@ final class Conversation implements Transactions.Host {
     private void sent(Message message, Statement statement, Transaction transaction) {
         Kind kind = statement.kind();
         Upstream server = transaction.server;
-        transaction.hasRun |= kind != Kind.BARE;
+        transaction.hasRun |= kind.mayTouchRows();
         transaction.showsRows |= kind == Kind.READ;
-        transaction.mayHaveWritten |= kind != Kind.READ && kind != Kind.BARE;
+        transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.changesSession |= carried.isChangedBy(statement);
-        if (kind != Kind.BARE) {
+        if (kind.mayTouchRows()) {
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);
         }
         if (transaction.stage == Stage.BARE) {
@@ -344,7 +369,7 @@ final class Conversation implements Transactions.Host {
             }
             case Backend.ROW_DESCRIPTION, Backend.PARAMETER_DESCRIPTION -> types.toClient(reply.type(), reply.body());
             case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
-                if (!midResult && transaction != null) {
+                if (!midResult && transaction != null && transaction.hasRun) {
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
@@ -376,7 +401,8 @@ final class Conversation implements Transactions.Host {
     void failed(Diagnostic error) {
         midResult = copying = false;
         if (!transactions.takes(error)) {
-            if (transactions.current() instanceof Transaction transaction && transaction.hasRun) {
+            Transaction transaction = transactions.current();
+            if (transaction != null && transaction.hasRun) {
                 transaction.clearance.noteResult();
             }
             report(error);

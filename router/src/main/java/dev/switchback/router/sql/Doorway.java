@@ -38,16 +38,22 @@ final class Doorway extends ChannelInitializer<Channel> {
 
     private synchronized void enter(Channel client) {
         waiting.put(
-                client, client.eventLoop().schedule(() -> client.close(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+                client,
+                client.eventLoop().schedule(() -> turnAway(client), PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
         if (waiting.size() > MOST_WAITING) {
             Map.Entry<Channel, Future<?>> oldest = waiting.pollFirstEntry();
             oldest.getValue().cancel(false);
-            var _ = oldest.getKey().close();
+            turnAway(oldest.getKey());
         }
     }
 
+    private static void turnAway(Channel client) {
+        var _ = client.close();
+    }
+
     private synchronized void leave(Channel client) {
-        if (waiting.remove(client) instanceof Future<?> timer) {
+        Future<?> timer = waiting.remove(client);
+        if (timer != null) {
             timer.cancel(false);
         }
     }

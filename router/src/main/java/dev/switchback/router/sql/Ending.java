@@ -5,7 +5,9 @@ import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Transaction.Stage;
 import dev.switchback.router.sql.Upstream.Slot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Commits or rolls back one transaction, and waits for all that must come before its client hears of that. */
@@ -13,11 +15,10 @@ final class Ending {
     static final String COMMIT = "COMMIT";
     static final String ROLLBACK = "ROLLBACK";
 
-    /** A wait for reads to settle gives way to a readmit, which an ended transaction no longer holds up. */
-    private static final int TRIES_AFTER_END = 3;
+    private static final String WROTE = "SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
 
     interface Host {
-        /** @param tag null if there was an error */
+        /** The tag is null if there was an error. */
         void ended(@Nullable String tag);
 
         /** An earlier error of the request had it skipped, so the transaction is still open. */
@@ -27,7 +28,7 @@ final class Ending {
         void failed(Diagnostic error);
 
         /** Says whether the transaction has been taken back, to run again where the authority now is. */
-        boolean startsOver();
+        boolean startsOver(Diagnostic refusal);
 
         void close(Diagnostic why);
     }
@@ -39,6 +40,8 @@ final class Ending {
     private final Host host;
     private final boolean inBlock;
     private final boolean completesQuery;
+    private @Nullable Answer wrote;
+    private @Nullable Answer writer;
 
     /**
      * @param inBlock the client began the transaction itself
@@ -96,39 +99,53 @@ final class Ending {
 
     /** For a transaction that needs no word of the other store's first. */
     void sendCommit() {
-        String before = transaction.entry.beforeCommitSql(inBlock);
-        if (before == null) {
-            end(COMMIT, new Answer());
-        } else {
-            end(COMMIT, server.run(Slot.BEFORE_COMMIT, before));
+        List<Answer> steps = new ArrayList<>(3);
+        if (transaction.mode() == Entry.Mode.OLD && transaction.notes.isEmpty() && transaction.hasRun) {
+            wrote = server.run(Slot.WROTE, WROTE);
+            steps.add(wrote);
         }
+        String before = transaction.entry.beforeCommitSql(inBlock);
+        if (before != null) {
+            writer = server.run(Slot.BEFORE_COMMIT, before);
+            steps.add(writer);
+        }
+        end(COMMIT, steps);
     }
 
     void rollBack() {
-        end(ROLLBACK, new Answer());
+        end(ROLLBACK, new ArrayList<>(1));
     }
 
-    private void end(String verb, Answer readied) {
+    private void end(String verb, List<Answer> steps) {
         transaction.stage = verb.equals(COMMIT) ? Stage.COMMITTING : Stage.OPEN;
         Answer ended = withNotices(server.run(verb.equals(COMMIT) ? Slot.COMMIT : Slot.OTHER, verb));
+        steps.add(ended);
         Answer unsettled = transaction.notes.isEmpty() || verb.equals(ROLLBACK) ? askIfUnsettled() : null;
         server.whenQuiet(() -> {
             if (server.status() != Backend.IDLE) {
                 transaction.stage = Stage.OPEN;
-                if ((readied.failure() == null ? ended : readied).failure() instanceof Diagnostic failure) {
-                    refuse(failure);
-                } else {
-                    host.skipped();
-                }
+                // A ROLLBACK that fails would only fail again.
+                steps.stream()
+                        .map(Answer::failure)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .ifPresentOrElse(verb.equals(COMMIT) ? this::refuse : host::close, host::skipped);
                 return;
             }
-            if (ended.failure() instanceof Diagnostic failure) {
+            Diagnostic failure = ended.failure();
+            if (failure != null) {
                 transaction.clearance.noteResult();
                 report(failure);
             } else if (unsettled != null && unsettled.isFalse()) {
                 transaction.clearance.noteAllCleared();
             }
-            ended(ended.tag());
+            if (transaction.standbysMayLackIt
+                    && writer != null
+                    && !writer.text().isEmpty()) {
+                // Everyone sees the commit already, and only this session has heard that a failover may lose it.
+                server.run(transaction.entry.doubtSql(Long.parseLong(writer.text())));
+            }
+            server.whenQuiet(() -> ended(ended.tag()));
         });
     }
 
@@ -168,7 +185,7 @@ final class Ending {
 
     /** Rolls back, since the client may not see what it read. The server is quiet. */
     void refuseUncleared(Diagnostic why) {
-        if (!host.startsOver()) {
+        if (!host.startsOver(why)) {
             withdraw(why);
             rollBack();
         }
@@ -200,7 +217,7 @@ final class Ending {
             report(Errors.unknownOutcome("its wait for a synchronous standby was cancelled"));
         }
         if (!committed || transaction.notes.isEmpty()) {
-            awaitClearance(tag, TRIES_AFTER_END);
+            awaitClearance(tag);
             return;
         }
         loop.await(
@@ -209,7 +226,7 @@ final class Ending {
                     if (transaction.mode() == Entry.Mode.OLD) {
                         transaction.clearance.noteAllCleared();
                     }
-                    awaitClearance(tag, TRIES_AFTER_END);
+                    awaitClearance(tag);
                 },
                 failure -> {
                     withdraw(Errors.unknownOutcome(Errors.of(failure).message()));
@@ -217,11 +234,9 @@ final class Ending {
                 });
     }
 
-    private void awaitClearance(@Nullable String tag, int triesLeft) {
+    private void awaitClearance(@Nullable String tag) {
         transaction.clearance.await(() -> finish(tag), refusal -> {
-            if (triesLeft > 1 && transaction.mode() == Entry.Mode.OLD && refusal.is(SqlState.SERIALIZATION_FAILURE)) {
-                awaitClearance(tag, triesLeft - 1);
-            } else if (COMMIT.equals(tag)) {
+            if (COMMIT.equals(tag) && (wrote == null || !wrote.isFalse())) {
                 // It may have written tables that do not move, so it must not be tried again blindly.
                 withdraw(Errors.unknownOutcome(refusal.message()));
                 finish(null);

@@ -48,6 +48,13 @@ public interface Entry {
     String beforeCommitSql(boolean inBlock);
 
     /**
+     * Has the store's other readers wait for a commit that its synchronous standbys may lack.
+     *
+     * @param transactionId as {@link #beforeCommitSql} gave it
+     */
+    String doubtSql(long transactionId);
+
+    /**
      * In {@link Mode#OLD}: gives one boolean, false if nothing that the session has read so far can be unsettled. It runs after
      * the client's query, in its transaction or just after it, and must never fail or wait.
      */

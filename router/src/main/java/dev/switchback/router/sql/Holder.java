@@ -38,11 +38,13 @@ final class Holder {
         Answer fired = ending.withNotices(server.run(Slot.CONSTRAINTS, FIRE_DEFERRED));
         Answer seal = server.run(Slot.SEAL, transaction.entry.sealSql(), transaction.entry.sealPass());
         ending.afterStatements(() -> {
-            if (fired.failure() instanceof Diagnostic failure) {
-                ending.refuse(failure);
-            } else if (seal.failure() instanceof Diagnostic failure) {
+            Diagnostic violation = fired.failure();
+            Diagnostic refusal = seal.failure();
+            if (violation != null) {
+                ending.refuse(violation);
+            } else if (refusal != null) {
                 // Its context could show the pass.
-                ending.refuse(failure.withoutContext());
+                ending.refuse(refusal.withoutContext());
             } else {
                 sealed(transaction.entry.sealed(seal.rows().getFirst()));
             }
@@ -56,25 +58,18 @@ final class Holder {
             transaction.clearance.await(ending::sendCommit, ending::refuseUncleared);
             return;
         }
-        // A vouch that is under way may say that the transaction belongs in the other store, where it can still run
-        // again.
-        transaction.clearance.await(
-                () -> server.afterCancels(() -> {
-                    if (transaction.isGivenUp()) {
-                        return;
-                    }
-                    if (sealed.prepareAs() instanceof String name) {
-                        prepare(sealed, name);
-                    } else {
-                        land(sealed);
-                    }
-                }),
-                refusal -> unseal(sealed, () -> ending.refuseUncleared(refusal)));
-    }
-
-    private void unseal(Entry.Sealed sealed, Runnable then) {
-        server.run(sealed.unsealSql());
-        server.whenQuiet(then);
+        // A cancel that hit the commit would leave a landed transaction to the resolver.
+        server.afterCancels(() -> {
+            if (transaction.isGivenUp()) {
+                return;
+            }
+            String name = sealed.prepareAs();
+            if (name == null) {
+                land(sealed);
+            } else {
+                prepare(sealed, name);
+            }
+        });
     }
 
     /** Only the role that prepared a transaction may finish it, and {@code SET LOCAL ROLE} ends with the PREPARE. */
@@ -116,25 +111,28 @@ final class Holder {
         if (transaction.isGivenUp()) {
             return;
         }
+        String name = sealed.prepareAs();
         String verb = refusal.isEmpty() ? Ending.COMMIT : Ending.ROLLBACK;
         Answer finished;
-        if (sealed.prepareAs() instanceof String name) {
+        if (name != null) {
             finished = server.run(verb + " PREPARED '" + name + "'");
         } else if (refusal.isEmpty()) {
             finished = ending.withNotices(server.run(Slot.COMMIT, verb));
         } else {
-            unseal(sealed, () -> {});
+            // It has a Sync of its own, so that the rollback runs even if it fails.
+            server.run(sealed.unsealSql());
+            server.whenQuiet(() -> {});
             finished = server.run(verb);
         }
         server.whenQuiet(() -> restoreRole(() -> {
-            boolean resolverWasFirst = refusal.isPresent() && sealed.prepareAs() != null;
-            if ((!finished.succeeded() && !resolverWasFirst) || server.status() != Backend.IDLE) {
-                ending.closeUnknown(
-                        finished.failure() instanceof Diagnostic failure
-                                ? failure.message()
-                                : "the new store did not finish it");
+            // The resolver may have been first with a prepared one, and goes by the same "no".
+            boolean isDone = finished.succeeded() || (refusal.isPresent() && name != null);
+            Diagnostic failure = finished.failure();
+            if (!isDone || server.status() != Backend.IDLE) {
+                ending.closeUnknown(failure == null ? "the new store did not finish it" : failure.message());
             } else if (refusal.isPresent()) {
-                refused(Errors.of(refusal.get()));
+                ending.report(Errors.of(refusal.get()));
+                ending.ended(null);
             } else {
                 committed(sealed);
             }
@@ -147,19 +145,20 @@ final class Holder {
             return;
         }
         Answer restored = server.run(SET_ROLE, roleToRestore);
-        server.whenQuiet(restored.succeeded() ? then : () -> ending.closeUnknown("its role could not be restored"));
-    }
-
-    private void refused(Diagnostic why) {
-        // The old store's own "no" needs no vouch.
-        transaction.clearance.noteAllCleared();
-        ending.report(why);
-        ending.ended(null);
+        server.whenQuiet(() -> {
+            if (restored.succeeded()) {
+                then.run();
+            } else {
+                ending.closeUnknown("the session's role could not be restored");
+            }
+        });
     }
 
     private void committed(Entry.Sealed sealed) {
+        // A landing says all that a vouch would.
         transaction.clearance.noteAllCleared();
-        if (sealed.doubt() instanceof String doubt) {
+        String doubt = sealed.doubt();
+        if (doubt != null) {
             ending.report(Errors.unknownOutcome(doubt));
         }
         ending.ended(Ending.COMMIT);

@@ -123,7 +123,7 @@ final class Inbox {
 
     /** A function call is a request by itself. One that comes again has its end behind it already. */
     void endQueryNext() {
-        if (returned.peekFirst() != Message.END_OF_QUERY) {
+        if (returned.isEmpty() || !returned.getFirst().endsQuery()) {
             giveBack(Message.END_OF_QUERY);
         }
     }
@@ -166,7 +166,7 @@ final class Inbox {
     }
 
     private static long weight(Message message) {
-        return BYTES_PER_MESSAGE + message.bytes().length;
+        return (long) BYTES_PER_MESSAGE + message.bytes().length;
     }
 
     void release() {

@@ -19,6 +19,10 @@ record Message(
     /** Follows the last piece of a simple query, and a function call. */
     static final Message END_OF_QUERY = new Message(Frontend.SYNC, new byte[0], true, null);
 
+    boolean endsQuery() {
+        return bytes.length == 0;
+    }
+
     ByteBuf body() {
         return Unpooled.wrappedBuffer(bytes).skipBytes(Wire.HEADER_BYTES);
     }

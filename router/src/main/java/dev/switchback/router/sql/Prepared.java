@@ -70,11 +70,12 @@ final class Prepared {
     /** The server refuses to prepare several. */
     private static Statement only(StatementCutter cutter) {
         StatementCutter.Piece first = cutter.next();
-        return first == null || cutter.next() != null ? Statement.of(Statement.Kind.BARE) : first.statement();
+        return first == null || cutter.next() != null ? Statement.of(Statement.Kind.SETUP) : first.statement();
     }
 
     private Statement named(String name) {
-        return statements.get(name) instanceof Kept kept ? kept.statement : Statement.READ;
+        Kept kept = statements.get(name);
+        return kept == null ? Statement.READ : kept.statement;
     }
 
     private Statement bound(String portal) {
@@ -83,10 +84,12 @@ final class Prepared {
 
     /** Whether it is a DEALLOCATE of a statement that the client has and the server has not. */
     boolean dropsUnsent(Statement statement) {
-        return statement.kind() == Statement.Kind.DEALLOCATE
-                && !statement.deallocates().contains(Statement.ALL)
-                && statements.get(statement.deallocates().getFirst()) instanceof Kept kept
-                && !kept.isOnServer;
+        if (statement.kind() != Statement.Kind.DEALLOCATE
+                || statement.deallocates().contains(Statement.ALL)) {
+            return false;
+        }
+        Kept kept = statements.get(statement.deallocates().getFirst());
+        return kept != null && !kept.isOnServer;
     }
 
     /** Sends the message, and before it whatever the server lacks. */
@@ -114,7 +117,8 @@ final class Prepared {
     }
 
     private void bring(String name, Upstream server) {
-        if (statements.get(name) instanceof Kept kept && !kept.isOnServer) {
+        Kept kept = statements.get(name);
+        if (kept != null && !kept.isOnServer) {
             kept.isOnServer = true;
             server.prepareAgain(types.toServer(kept.parse), () -> kept.isOnServer = false);
         }
@@ -167,7 +171,8 @@ final class Prepared {
         List<byte @Nullable []> values =
                 Backend.readValues(Wire.require(body, formatBytes).skipBytes(formatBytes));
         for (int number : statement.settingParameters()) {
-            if (number >= 1 && number <= values.size() && values.get(number - 1) instanceof byte[] name) {
+            byte[] name = number >= 1 && number <= values.size() ? values.get(number - 1) : null;
+            if (name != null) {
                 clues.noteSetting(new String(name, StandardCharsets.ISO_8859_1));
             }
         }

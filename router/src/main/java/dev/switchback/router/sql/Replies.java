@@ -70,6 +70,11 @@ final class Replies {
         return firstResult != NONE;
     }
 
+    /** Whether the client has been sent a message's beginning, and not its end. */
+    boolean isMidMessage() {
+        return sentPartOfMessage;
+    }
+
     boolean canRewind() {
         return !sentResult;
     }
@@ -88,6 +93,8 @@ final class Replies {
 
     void rewind() {
         truncate(start);
+        descriptions.added = descriptions.sent;
+        notices.added = notices.sent;
         hasFailed = false;
     }
 
@@ -159,23 +166,19 @@ final class Replies {
 
     private boolean admit(char type) {
         releaseCompletion();
-        switch (type) {
-            case Backend.NOTICE -> {
-                return notices.isNew();
-            }
+        return switch (type) {
+            case Backend.NOTICE -> notices.isNew();
             case Backend.PARSE_COMPLETE,
                     Backend.BIND_COMPLETE,
                     Backend.CLOSE_COMPLETE,
                     Backend.PARAMETER_DESCRIPTION,
                     Backend.ROW_DESCRIPTION,
-                    Backend.NO_DATA -> {
-                return descriptions.isNew();
-            }
+                    Backend.NO_DATA -> descriptions.isNew();
             default -> {
                 firstResult = firstResult == NONE ? held().writerIndex() : firstResult;
-                return true;
+                yield true;
             }
-        }
+        };
     }
 
     private void releaseCompletion() {
@@ -201,6 +204,7 @@ final class Replies {
         hasFailed = false;
         send(true);
         sentResult = true;
+        descriptions.added = descriptions.sent = notices.added = notices.sent = 0;
     }
 
     Map<String, String> toldParameters() {

@@ -99,8 +99,8 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     private void search(boolean onlyLogsIn) {
         boolean doubt = doubted;
         doubted = false;
-        StoreSearch begun = search = new StoreSearch(loop, database, login, this, this, onlyLogsIn);
-        begun.start(present, doubt);
+        search = new StoreSearch(loop, database, login, this, this, onlyLogsIn);
+        search.start(present, doubt);
     }
 
     void routesChanged() {
@@ -122,7 +122,8 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         if (server == null || hasReadLast || lastRead != null) {
             return;
         }
-        Future<?> timer = lastRead = loop.after(LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
+        Future<?> timer = loop.after(LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
+        lastRead = timer;
         carried.readAll(server, () -> {
             timer.cancel(false);
             lastRead = null;
@@ -227,7 +228,8 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
             lastRead.cancel(false);
             lastRead = null;
         }
-        if (loss.lastWords() instanceof Diagnostic said && said.is(SqlState.ADMIN_SHUTDOWN)) {
+        Diagnostic said = loss.lastWords();
+        if (said != null && said.is(SqlState.ADMIN_SHUTDOWN)) {
             dismissal = new Dismissal(was, said);
         }
         if (isSearching()) {

@@ -44,6 +44,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     private final Inbox inbox;
     private final Replies replies;
     private final Prepared prepared;
+    private final StoreLogin login;
     private final Seat seat;
     private final Conversation conversation;
     private final int ownBytes;
@@ -66,7 +67,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
         this.inbox = new Inbox(memory, this::cutter);
         this.replies = new Replies(client);
         this.prepared = new Prepared(this::cutter, carried.clues(), types);
-        StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
+        this.login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new Seat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
         this.conversation = new Conversation(loop, parts, client::isWritable, this::close);
@@ -115,6 +116,8 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
             close(null);
         } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) {
             close(Errors.STOPPING);
+        } else if (isIdle() && seat.server() == null && !seat.isSearching()) {
+            endIfAnchored();
         }
         if (closed) {
             return;
@@ -132,6 +135,14 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
                 + carried.heldBytes()
                 + types.heldBytes()
                 + (server == null ? 0 : server.heldBytes()));
+    }
+
+    /** At once, since a listener or a lock's holder would not otherwise learn that its server is gone. */
+    private void endIfAnchored() {
+        String anchor = carried.anchorUnasked();
+        if (anchor != null) {
+            close(Errors.cannotFollow(anchor));
+        }
     }
 
     private boolean isIdle() {
@@ -165,7 +176,8 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
                 return;
             }
             seat.routesChanged();
-            if (!isIdle() && !seat.isSearching() && seat.isAbandoned() && seat.server() instanceof Upstream server) {
+            Upstream server = seat.server();
+            if (server != null && !isIdle() && !seat.isSearching() && seat.isAbandoned()) {
                 // A store that hangs closes no socket.
                 server.cut(Upstream.Loss.SILENT);
             }
@@ -180,7 +192,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
         }
         following = true;
         long within = FOLLOW_WITHIN.toNanos();
-        loop.after(Duration.ofNanos(ThreadLocalRandom.current().nextLong(within / 4, within)), () -> {
+        var _ = loop.after(Duration.ofNanos(ThreadLocalRandom.current().nextLong(within / 4, within)), () -> {
             following = false;
             if (!closed && isIdle() && !seat.isSearching() && seat.isAstray()) {
                 conversation.pause();
@@ -194,7 +206,8 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     CompletableFuture<?> cancel() {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         loop.soon(() -> {
-            if (seat.server() instanceof Upstream server && server.isRunningForClient()) {
+            Upstream server = seat.server();
+            if (server != null && server.isRunningForClient()) {
                 var _ = server.cancel().addListener(_ -> done.complete(true));
                 return;
             }
@@ -204,6 +217,26 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
             }
         });
         return done;
+    }
+
+    /** From any thread. Gives why it cannot log in there. */
+    CompletableFuture<Optional<String>> tryLogin(Destination other) {
+        CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
+        loop.soon(() -> {
+            try {
+                login.connect(
+                        other,
+                        seat,
+                        server -> {
+                            server.drop();
+                            outcome.complete(Optional.empty());
+                        },
+                        why -> outcome.complete(Optional.of(why.message())));
+            } catch (SqlRefusal unusable) {
+                outcome.complete(Optional.of(Errors.of(unusable).message()));
+            }
+        });
+        return outcome;
     }
 
     /** From any thread. It ends as soon as it has no transaction. */
@@ -228,7 +261,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     /** Any other error would say that the transaction had no effect. */
     private Diagnostic aboutTransaction(Diagnostic why) {
         Transaction transaction = conversation.transactions().current();
-        return transaction == null || transaction.stage == Transaction.Stage.OPEN
+        return transaction == null || !transaction.hasRun || transaction.stage == Transaction.Stage.OPEN
                 ? why
                 : Errors.unknownOutcome(why.message());
     }

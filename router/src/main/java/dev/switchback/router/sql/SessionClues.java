@@ -5,7 +5,6 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +23,8 @@ final class SessionClues {
 
     // These match tokens that are joined by spaces.
     private static final Pattern SET_OF_TRANSACTION = Pattern.compile("(?:local|transaction|constraints) (?!\\.).*");
-    private static final Pattern SET_OF_CUSTOM = Pattern.compile("(?:session )?([^ .]+(?: \\. [^ .]+)*).*");
+    private static final Pattern SET_OF_CUSTOM =
+            Pattern.compile("(?:session )?([^ .%]+(?: \\. [^ .%]+)*)(?! \\.)(?: .*)?");
     private static final Pattern PLAIN_ARGUMENT =
             Pattern.compile("(?:\\( )*e?(?:'([^']*)'|\\$(\\d{1,5}))(?: \\)| : : \\w+)*");
     private static final Pattern TRUE = Pattern.compile("(?:\\( )*(?:true|'t'|'true')(?: \\)| : : \\w+)*");
@@ -57,7 +57,7 @@ final class SessionClues {
     }
 
     void noteSetting(String name) {
-        if (name.contains(".") && !keep(settings, name.toLowerCase(Locale.ROOT))) {
+        if (name.contains(".") && !keep(settings, SqlLexer.folded(name))) {
             untraceable = true;
         }
     }
@@ -78,12 +78,12 @@ final class SessionClues {
     }
 
     Scan scan(CharSequence sql, boolean standardStrings) {
-        return new Scan(sql, standardStrings, 0);
+        return new Scan(sql, standardStrings, 0, false);
     }
 
     /** Takes the clues of a function that may have run, and says whether it changes a session. */
     boolean scanBody(String body) {
-        return new Scan(body, true, 1).all();
+        return new Scan(body, true, 1, false).all();
     }
 
     /** Is shown each token of one text. */
@@ -92,18 +92,22 @@ final class SessionClues {
         private final boolean standardStrings;
         /** How many bodies of routines it is inside. */
         private final int depth;
+        /** It is the string with which a routine's EXECUTE begins. */
+        private final boolean isExecuted;
 
         private List<Integer> settingParameters = List.of();
         private boolean changes;
         private boolean stringsAreCode;
         private boolean namesNewObject;
+        private boolean followsExecute;
         private int wordStart = -1;
         private int wordEnd;
 
-        private Scan(CharSequence sql, boolean standardStrings, int depth) {
+        private Scan(CharSequence sql, boolean standardStrings, int depth, boolean isExecuted) {
             this.sql = sql;
             this.standardStrings = standardStrings;
             this.depth = depth;
+            this.isExecuted = isExecuted;
         }
 
         void see(SqlLexer token, boolean beginsStatement) {
@@ -112,15 +116,18 @@ final class SessionClues {
             }
             SqlLexer.Kind kind = token.kind();
             if (wordStart >= 0 && token.is('(')) {
-                seeCall(StatementCutter.name(text(wordStart, wordEnd).toLowerCase(Locale.ROOT)), token.end());
+                seeCall(StatementCutter.name(SqlLexer.folded(text(wordStart, wordEnd))), token.end());
             } else if (kind == SqlLexer.Kind.WORD) {
                 changes |= token.is("pg_temp") || (namesNewObject && (token.is("temp") || token.is("temporary")));
                 namesNewObject |= token.is("into");
             } else if (stringsAreCode && (kind == SqlLexer.Kind.STRING || kind == SqlLexer.Kind.DOLLAR_STRING)) {
-                changes |= depth < DEEPEST_BODY && new Scan(content(token.text()), standardStrings, depth + 1).all();
+                changes |= depth < DEEPEST_BODY
+                        && new Scan(content(token.text()), standardStrings, depth + 1, followsExecute).all();
             }
             wordStart = kind == SqlLexer.Kind.WORD || kind == SqlLexer.Kind.QUOTED_NAME ? token.start() : -1;
             wordEnd = token.end();
+            followsExecute =
+                    depth > 0 && (token.is("execute") || (followsExecute && (token.is("format") || token.is('('))));
         }
 
         private void seeFirst(SqlLexer token) {
@@ -145,6 +152,9 @@ final class SessionClues {
             Matcher name = SET_OF_CUSTOM.matcher(rest);
             if (name.matches()) {
                 noteSetting(name.group(1).replaceAll("[ \"]", ""));
+            } else if (isExecuted || (depth > 0 && rest.contains(" ."))) {
+                // A routine puts the name together. Elsewhere, a string that begins so may be a part of an UPDATE.
+                untraceable = true;
             }
         }
 

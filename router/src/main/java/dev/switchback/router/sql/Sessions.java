@@ -20,18 +20,23 @@ final class Sessions implements ClientLogin.Host {
     /** The key's first half is shown as a process id. With this bit it is none that a server could have. */
     private static final long NO_PROCESS = 1L << 62;
 
+    /** The router's number comes next, and the rest is random. */
+    private static final int RANDOM_BITS = 62 - Roster.NUMBER_BITS;
+
     private final Databases databases;
     private final Map<String, String> passwords;
     private final Room room;
+    private final Roster roster;
     private final SqlMetrics metrics;
     private final Endpoints endpoints = new Endpoints();
     private final Map<Long, Session> open = new ConcurrentHashMap<>();
     private volatile boolean stopping;
 
-    Sessions(Databases databases, Map<String, String> passwords, Room room, SqlMetrics metrics) {
+    Sessions(Databases databases, Map<String, String> passwords, Room room, Roster roster, SqlMetrics metrics) {
         this.databases = databases;
         this.passwords = passwords;
         this.room = room;
+        this.roster = roster;
         this.metrics = metrics;
     }
 
@@ -74,9 +79,10 @@ final class Sessions implements ClientLogin.Host {
         if (!credentials.parameters().getOrDefault("replication", "off").matches("(?i)off|false|no|0")) {
             throw Errors.ending(SqlState.FEATURE_NOT_SUPPORTED, "replication must connect to the store itself");
         }
-        long key = (RANDOM.nextLong() >>> 2) | NO_PROCESS;
+        long key = NO_PROCESS | ((long) roster.ownNumber() << RANDOM_BITS) | RANDOM.nextLong(1L << RANDOM_BITS);
         Session session;
         try {
+            roster.requireServing();
             session = new Session(client, this, credentials, key);
         } catch (SqlRefusal refusal) {
             throw new WireException(Errors.of(refusal));
@@ -92,6 +98,13 @@ final class Sessions implements ClientLogin.Host {
 
     @Override
     public CompletableFuture<?> cancel(long key) {
-        return open.get(key) instanceof Session session ? session.cancel() : CompletableFuture.completedFuture(false);
+        return open.containsKey(key) || key >>> 62 != 1
+                ? cancelOwn(key)
+                : roster.passOnCancel((int) ((key ^ NO_PROCESS) >>> RANDOM_BITS), key);
+    }
+
+    CompletableFuture<?> cancelOwn(long key) {
+        Session session = open.get(key);
+        return session == null ? CompletableFuture.completedFuture(false) : session.cancel();
     }
 }

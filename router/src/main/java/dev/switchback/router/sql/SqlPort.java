@@ -19,6 +19,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ public final class SqlPort {
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration LAST_WORDS_PATIENCE = Duration.ofSeconds(1);
 
-    /** @param passwords of the roles that log in by SCRAM */
+    /** The passwords are those of the roles that log in by SCRAM. */
     public record Options(InetSocketAddress listen, Map<String, String> passwords) {
         /** The passwords must reach no log. */
         @Override
@@ -49,8 +51,13 @@ public final class SqlPort {
     }
 
     public static SqlPort start(
-            Options options, @Nullable NodeTls tls, Databases databases, Room room, MeterRegistry registry) {
-        Sessions sessions = new Sessions(databases, options.passwords(), room, new SqlMetrics(registry));
+            Options options,
+            @Nullable NodeTls tls,
+            Databases databases,
+            Room room,
+            Roster roster,
+            MeterRegistry registry) {
+        Sessions sessions = new Sessions(databases, options.passwords(), room, roster, new SqlMetrics(registry));
         Doorway doorway = new Doorway(sessions, tls == null ? null : serving(tls));
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
                 EVENT_LOOPS, new DefaultThreadFactory("sql", true), NioIoHandler.newFactory());
@@ -92,6 +99,28 @@ public final class SqlPort {
         return sessions.all().stream()
                 .flatMap(session -> session.facts().stream())
                 .toList();
+    }
+
+    /** For a cancel that reached another router. Completes once the server has had it. */
+    public CompletableFuture<?> cancel(long key) {
+        return sessions.cancelOwn(key);
+    }
+
+    /**
+     * Logs in to another store as a session of that role would at a handoff, and leaves again.
+     *
+     * @param database the name that the session asked for
+     * @return why it cannot; empty if it can, or if no such session is open
+     */
+    public CompletableFuture<Optional<String>> tryLogin(String role, String database, Destination other) {
+        return sessions.all().stream()
+                .filter(session -> session.facts()
+                        .filter(facts ->
+                                facts.role().equals(role) && facts.database().equals(database))
+                        .isPresent())
+                .findAny()
+                .map(session -> session.tryLogin(other))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     }
 
     /** Takes no more connections, and ends each session as soon as it has no transaction. */

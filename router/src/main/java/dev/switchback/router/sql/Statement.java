@@ -6,7 +6,7 @@ import java.util.List;
  * The little that the port knows of a stretch of SQL: one statement that begins or ends a transaction, or all between two.
  *
  * @param tag of a BEGIN, as the server would answer it
- * @param modes of a BEGIN, such as {@code isolation level serializable}
+ * @param modes of a BEGIN or a SET TRANSACTION, such as {@code isolation level serializable}
  * @param changesSession running it may change what the session takes to its next server
  * @param settingParameters the numbers of the parameters that name a setting which it makes
  * @param deallocates the prepared statements that it drops, or {@link #ALL}
@@ -15,7 +15,7 @@ import java.util.List;
 record Statement(
         Kind kind,
         String tag,
-        String modes,
+        List<String> modes,
         boolean changesSession,
         List<Integer> settingParameters,
         List<String> deallocates,
@@ -32,8 +32,10 @@ record Statement(
         WRITE,
         /** Nothing may be sent behind it, since the server may take that for its data. */
         COPY,
-        /** It writes no rows, and either cannot run in a transaction block, or must be seen to be outside one. */
+        /** It touches no rows, and cannot run in a transaction block. */
         BARE,
+        /** It touches no rows. Sent alone outside a block, it must find none, to fail or warn as it would. */
+        SETUP,
         /** One DEALLOCATE, and nothing else. */
         DEALLOCATE,
         OTHER,
@@ -48,12 +50,16 @@ record Statement(
             return this == BEGIN || this == COMMIT || this == ROLLBACK || this == UNSUPPORTED;
         }
 
+        boolean mayTouchRows() {
+            return this != BARE && this != SETUP && this != DEALLOCATE;
+        }
+
         boolean takesSnapshot() {
             return this == READ || this == WRITE;
         }
     }
 
     static Statement of(Kind kind) {
-        return new Statement(kind, "", "", false, List.of(), List.of(), List.of());
+        return new Statement(kind, "", List.of(), false, List.of(), List.of(), List.of());
     }
 }

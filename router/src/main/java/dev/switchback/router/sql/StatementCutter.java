@@ -4,7 +4,7 @@ import dev.switchback.protocol.sql.SqlLexer;
 import dev.switchback.router.sql.Statement.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +13,12 @@ final class StatementCutter {
     /** The longest BEGIN that repeats no mode has twelve. */
     private static final int OPENING_WORDS = 16;
 
-    private static final String MODE = "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)"
-            + "|read (?:write|only)|(?:not )?deferrable)";
-    private static final Pattern BEGIN = Pattern.compile(
-            "(?:begin(?: work| transaction)?|start transaction)(?: (" + MODE + "(?: (?:, )?" + MODE + ")*))?");
+    private static final Pattern MODE = Pattern.compile(
+            "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)|read (?:write|only)|(?:not )?deferrable)");
+    private static final String MODES = " " + MODE + "(?: (?:, )?" + MODE + ")*";
+    private static final Pattern BEGIN =
+            Pattern.compile("(?:begin(?: work| transaction)?|start transaction)(?:" + MODES + ")?");
+    private static final Pattern SET_TRANSACTION = Pattern.compile("set transaction" + MODES);
     private static final Pattern PLAIN_END = Pattern.compile("\\w+(?: work| transaction)?(?: and no chain)?");
 
     /** @param end where it ends in the text. It starts where the one before it ended. */
@@ -31,6 +33,7 @@ final class StatementCutter {
 
     // Of the piece so far.
     private @Nullable Kind kind;
+    private List<String> modes = List.of();
     private List<String> deallocates = List.of();
     private List<String> executes = List.of();
 
@@ -88,7 +91,7 @@ final class StatementCutter {
 
     private static int wordsWanted(String first) {
         return switch (first) {
-            case "begin", "start", "commit", "end", "rollback", "abort" -> OPENING_WORDS;
+            case "begin", "start", "commit", "end", "rollback", "abort", "set" -> OPENING_WORDS;
             case "prepare", "deallocate", "execute", "discard" -> 3;
             default -> 1;
         };
@@ -108,12 +111,19 @@ final class StatementCutter {
     }
 
     private @Nullable Statement beginning(String tag) {
-        Matcher parts = BEGIN.matcher(String.join(" ", words));
-        if (!parts.matches()) {
-            return null;
-        }
-        String modes = parts.group(1) == null ? "" : parts.group(1);
-        return new Statement(Kind.BEGIN, tag, modes, false, List.of(), List.of(), List.of());
+        return words.equals(List.of("begin"))
+                        || BEGIN.matcher(String.join(" ", words)).matches()
+                ? new Statement(Kind.BEGIN, tag, modes(), false, List.of(), List.of(), List.of())
+                : null;
+    }
+
+    private List<String> modes() {
+        return words.size() == 1
+                ? List.of()
+                : MODE.matcher(String.join(" ", words))
+                        .results()
+                        .map(MatchResult::group)
+                        .toList();
     }
 
     private @Nullable Statement ending(Kind plain) {
@@ -128,6 +138,9 @@ final class StatementCutter {
         Kind own = kindOfStatement();
         if (kind == null) {
             kind = own;
+            boolean setsModes = own == Kind.SETUP
+                    && SET_TRANSACTION.matcher(String.join(" ", words)).matches();
+            modes = setsModes ? modes() : List.of();
         } else if (kind == Kind.COPY || own == Kind.COPY) {
             kind = Kind.COPY;
         } else if (kind != Kind.READ || own != Kind.READ) {
@@ -146,7 +159,8 @@ final class StatementCutter {
             case "insert", "update", "delete", "merge", "with", "execute" -> Kind.WRITE;
             case "copy" -> Kind.COPY;
             case "deallocate" -> words.size() > 1 ? Kind.DEALLOCATE : Kind.OTHER;
-            case "vacuum", "discard", "savepoint", "release", "rollback", "lock", "set" -> Kind.BARE;
+            case "vacuum", "discard" -> Kind.BARE;
+            case "savepoint", "release", "rollback", "lock", "set", "show" -> Kind.SETUP;
             default -> Kind.OTHER;
         };
     }
@@ -166,7 +180,7 @@ final class StatementCutter {
         Statement run = new Statement(
                 kind == null ? Kind.OTHER : kind,
                 "",
-                "",
+                kind == Kind.SETUP ? modes : List.of(),
                 clues.takeChanges(),
                 clues.takeSettingParameters(),
                 deallocates,

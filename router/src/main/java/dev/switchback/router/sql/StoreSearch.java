@@ -68,7 +68,7 @@ final class StoreSearch {
         this.onlyLogsIn = onlyLogsIn;
     }
 
-    /** @param doubted the present store seemed open and was not, so it is not the first to ask */
+    /** If it is doubted, the present store seemed open and was not, so the routes are looked up afresh first. */
     void start(@Nullable Found from, boolean doubted) {
         if (from != null) {
             present = from.server();
@@ -104,7 +104,8 @@ final class StoreSearch {
             return;
         }
         try {
-            Destination store = last = database.destination();
+            Destination store = database.destination();
+            last = store;
             first = first == null ? store : first;
             Upstream open = connections.get(store.server());
             if (open == null || open != present) {

@@ -23,6 +23,9 @@ final class Transactions {
 
         void resume();
 
+        /** What the server has said of the transaction no longer counts. */
+        void forgetReplies();
+
         /** An error, for the client and for all that goes by errors. */
         void report(Diagnostic error);
 
@@ -87,9 +90,10 @@ final class Transactions {
         prepared.endReplay();
     }
 
-    /** The transaction in which such a statement runs. If the gate has gone, the server skips all that follows. */
-    Transaction openFor(Kind kind, Upstream server, Entry entry) {
-        boolean bare = !block.isOpen() && (nextIsBare || kind == Kind.BARE);
+    /** The transaction in which the next message is served. If the gate has gone, the server skips all that follows. */
+    Transaction openFor(Kind kind, boolean isWholeRequest, Upstream server, Entry entry) {
+        boolean takesNoBlock = kind == Kind.BARE || (kind == Kind.SETUP && isWholeRequest);
+        boolean bare = !block.isOpen() && (nextIsBare || takesNoBlock);
         if (open == null) {
             open = new Transaction(loop, server, entry, Stage.BARE);
             blockAtStart = block;
@@ -101,11 +105,19 @@ final class Transactions {
         Transaction transaction = open;
         if (!bare && transaction.stage == Stage.BARE) {
             transaction.stage = Stage.OPEN;
-            server.run(Slot.BEGIN, block.beginSql()).onFailure(this::failedAtGate);
-            server.run(Slot.GATE, "LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE")
-                    .onFailure(this::failedAtGate);
+            Opening.send(block, kind, server, entry, this::failedAtGate);
         }
         return transaction;
+    }
+
+    /** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */
+    boolean takesModes(Statement statement) {
+        if (statement.kind() != Kind.SETUP || statement.modes().isEmpty() || open != null || !block.isOpen()) {
+            return false;
+        }
+        block = block.begun(statement.modes());
+        replies.complete("SET");
+        return true;
     }
 
     private void failedAtGate(Diagnostic error) {
@@ -155,6 +167,7 @@ final class Transactions {
         runsAgain = true;
         inbox.rewind();
         replies.rewind();
+        host.forgetReplies();
         host.pause();
         if (server == null) {
             prepared.rewind(null);
@@ -182,10 +195,10 @@ final class Transactions {
             replies.complete(begin.tag());
             return;
         }
-        Upstream server = openFor(Kind.OTHER, transaction.server, transaction.entry).server;
+        Upstream server = openFor(Kind.OTHER, false, transaction.server, transaction.entry).server;
         Block after = block.begun(begin.modes());
         if (block.isOpen() || !begin.modes().isEmpty()) {
-            server.run(block.isOpen() ? "BEGIN " + begin.modes() : "SET TRANSACTION " + begin.modes())
+            server.run((block.isOpen() ? "BEGIN " : "SET TRANSACTION ") + String.join(", ", begin.modes()))
                     .onNotice(replies::notice)
                     .onFailure(host::report);
         }
@@ -213,7 +226,7 @@ final class Transactions {
             return;
         }
         host.pause();
-        Transaction transaction = openFor(Kind.OTHER, open.server, open.entry);
+        Transaction transaction = openFor(Kind.OTHER, false, open.server, open.entry);
         transaction.server.inTurn(warn, null);
         Ending ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {
@@ -277,21 +290,33 @@ final class Transactions {
         Answer unsettled = mayAsk ? server.run(Slot.UNSETTLED, transaction.entry.unsettledSql()) : null;
         transaction.showsRows = false;
         server.whenQuiet(() -> {
+            Diagnostic failure = unsettled == null ? null : unsettled.failure();
             if (unsettled != null && unsettled.isFalse()) {
                 transaction.clearance.noteAllCleared();
-            } else if (unsettled != null && unsettled.failure() instanceof Diagnostic failure) {
+            } else if (failure != null) {
                 host.report(failure);
             }
-            transaction.clearance.await(then, refusal -> {
-                if (!refusal.equals(Errors.NOT_VOUCHED) || !startsOver(true)) {
-                    replies.withdrawResults();
-                    transaction.clearance.noteWithdrawn();
-                    host.report(refusal);
-                    server.abort();
-                    server.whenQuiet(then);
-                }
-            });
+            transaction.clearance.await(then, refusal -> refuseUncleared(transaction, refusal, then));
         });
+    }
+
+    /** The client may not see what the open transaction has read, so that runs again elsewhere, or fails. */
+    void refuseUncleared(Transaction transaction, Diagnostic refusal, Runnable then) {
+        if (startsOverElsewhere(refusal)) {
+            return;
+        }
+        replies.withdrawResults();
+        host.forgetReplies();
+        transaction.clearance.noteWithdrawn();
+        host.report(refusal);
+        host.pause();
+        transaction.server.abandon();
+        transaction.server.abort();
+        transaction.server.whenQuiet(then);
+    }
+
+    private boolean startsOverElsewhere(Diagnostic refusal) {
+        return refusal.equals(Errors.NOT_VOUCHED) && startsOver(true);
     }
 
     private Ending ending(
@@ -319,8 +344,8 @@ final class Transactions {
             }
 
             @Override
-            public boolean startsOver() {
-                return Transactions.this.startsOver(true);
+            public boolean startsOver(Diagnostic refusal) {
+                return startsOverElsewhere(refusal);
             }
 
             @Override
@@ -355,11 +380,8 @@ final class Transactions {
     }
 
     private void lostBetweenTransactions(@Nullable Diagnostic said, boolean mayGoOn) {
-        String anchor = carried.anchorUnasked();
-        if (said != null && (!mayGoOn || anchor != null)) {
+        if (said != null && (!mayGoOn || carried.anchorUnasked() != null)) {
             host.close(said);
-        } else if (anchor != null) {
-            host.close(Errors.cannotFollow(anchor));
         } else {
             // A transaction may have been waiting for its rollback, to run again.
             prepared.rewind(null);

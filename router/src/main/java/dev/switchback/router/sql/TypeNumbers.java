@@ -38,17 +38,16 @@ final class TypeNumbers {
     /** Gives a Parse message with the present server's numbers. The client's own is left as it is. */
     byte[] toServer(byte[] parse) {
         ByteBuf body = Unpooled.wrappedBuffer(parse).skipBytes(Wire.HEADER_BYTES);
-        byte[] changed = parse;
+        ByteBuf changed = null;
         for (int left = Wire.readCount(Wire.skipText(Wire.skipText(body))); left > 0; left--) {
             int at = body.readerIndex();
             int oid = Wire.readInt(body);
             int there = isUsers(oid) ? toServer(oid) : oid;
             if (there != oid) {
-                changed = changed == parse ? parse.clone() : changed;
-                Unpooled.wrappedBuffer(changed).setInt(at, there);
+                changed = (changed == null ? Unpooled.copiedBuffer(parse) : changed).setInt(at, there);
             }
         }
-        return changed;
+        return changed == null ? parse : changed.array();
     }
 
     private int toServer(int oid) {
@@ -76,7 +75,8 @@ final class TypeNumbers {
         for (int left = Wire.readCount(body); left > 0; left--) {
             int at = (ofRows ? Wire.skipText(body).skipBytes(BYTES_BEFORE_TYPE) : body).readerIndex();
             int oid = Wire.readInt(body);
-            if (isUsers(oid) && present.get(oid) instanceof String name) {
+            String name = isUsers(oid) ? present.get(oid) : null;
+            if (name != null) {
                 body.setInt(at, known.computeIfAbsent(name, _ -> oid));
             }
             body.skipBytes(ofRows ? BYTES_AFTER_TYPE : 0);

@@ -41,10 +41,11 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         CONSTRAINTS,
         SEAL,
         BEFORE_COMMIT,
+        WROTE,
         COMMIT,
         OTHER;
 
-        private final String statement = OWN + "_" + ordinal();
+        private final String statement = OWN + "_" + name();
     }
 
     interface Listener {
@@ -79,6 +80,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private @Nullable Future<?> cancelling;
     private char status = Backend.IDLE;
     private boolean midMessage;
+    private boolean hasRunSinceReady;
     private boolean hurried;
     private boolean dropped;
 
@@ -104,6 +106,11 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         return status;
     }
 
+    /** Whether the transaction has failed, and nothing that was sent since may have mended that. */
+    boolean hasFailed() {
+        return status == Backend.FAILED && !hasRunSinceReady;
+    }
+
     boolean isRunningForClient() {
         return dues.hasClients();
     }
@@ -122,6 +129,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         }
         midMessage = !isWhole;
         char type = (char) message[0];
+        hasRunSinceReady |= type == Frontend.QUERY || type == Frontend.EXECUTE;
         if (type != Frontend.COPY_DATA && type != Frontend.COPY_DONE && type != Frontend.COPY_FAIL) {
             expect(type, null, null, ifRefused);
         }
@@ -313,6 +321,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
             case Backend.NOTIFICATION -> listener.replied(part);
             case Backend.READY -> {
                 status = Wire.readType(part.body());
+                hasRunSinceReady = false;
                 dues.replied(Backend.READY);
             }
             default -> {

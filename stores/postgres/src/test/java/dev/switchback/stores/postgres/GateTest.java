@@ -167,7 +167,9 @@ class GateTest {
         try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt();
                 PortSession port = new PortSession(rig.database, "main")) {
             port.begin("ISOLATION LEVEL REPEATABLE READ").run("SELECT 1");
-            assertThat(port.call("before_commit()")).isEqualTo("t");
+            assertThat(port.call("before_commit()"))
+                    .as("it has written nothing")
+                    .isNull();
 
             rig.database.alter("ALTER TABLE people ALTER n TYPE integer USING n + 0");
 

@@ -71,8 +71,11 @@ END $switchback$;
 
 -- A reader may have seen a commit that the standbys lack, and a commit waits for them only if it has logged something.
 -- A table that was rewritten after the transaction's snapshot has looked empty to it.
-CREATE OR REPLACE FUNCTION ${sql}.before_commit() RETURNS boolean
+-- Gives the transaction's id if it has written, for `doubt`.
+CREATE OR REPLACE FUNCTION ${sql}.before_commit() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _writer text := pg_current_xact_id_if_assigned();
 BEGIN
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM ${code}.require_no_rewrite(tables) FROM ${state}.state;
@@ -82,7 +85,7 @@ BEGIN
     -- Only a warning tells that the wait was cancelled.
     PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
   END IF;
-  RETURN true;
+  RETURN _writer;
 END $switchback$;
 
 -- Whether the session may have read a write of these links that the new store lacks. Serializable writers that read the

@@ -1,0 +1,34 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.router.sql.Statement.Kind;
+import dev.switchback.router.sql.Upstream.Slot;
+import java.util.function.Consumer;
+
+/**
+ * The statements that go ahead of a transaction's first, in the same packet. A handoff waits for the lock that they take and
+ * then renames the gate, so that they fail and the server skips what follows. None takes a snapshot unless it says so.
+ */
+final class Opening {
+    private Opening() {}
+
+    static void send(Block block, Kind first, Upstream server, Entry entry, Consumer<Diagnostic> failed) {
+        // A dump would hold up a handoff for hours. The old store can go on serving its snapshot, as the new one
+        // cannot.
+        // With no move its reads wait for nothing, so it must have that snapshot before one can start.
+        boolean letsGo = block.readsOneSnapshot()
+                && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && first != Kind.SETUP));
+        server.run(Slot.BEGIN, block.beginSql()).onFailure(failed);
+        if (letsGo) {
+            server.run("SAVEPOINT switchback").onFailure(failed);
+        }
+        server.run(Slot.GATE, "LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
+        if (letsGo && entry.mode() == Entry.Mode.ALONE) {
+            server.run("SELECT").onFailure(failed);
+        }
+        if (letsGo) {
+            server.run("ROLLBACK TO switchback").onFailure(failed);
+            server.run("RELEASE switchback").onFailure(failed);
+        }
+    }
+}

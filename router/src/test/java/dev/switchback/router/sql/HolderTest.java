@@ -1,0 +1,216 @@
+package dev.switchback.router.sql;
+
+import static dev.switchback.router.sql.RawClient.FLUSH;
+import static dev.switchback.router.sql.RawClient.SYNC;
+import static dev.switchback.router.sql.RawClient.message;
+import static dev.switchback.router.sql.RawClient.query;
+import static dev.switchback.router.sql.RawClient.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After cutover, the new store commits only what the old one has taken. */
+class HolderTest extends PortFixture {
+    private static final String WRITE = "INSERT INTO notes VALUES (1)";
+    private static final Optional<SqlRefusal> NO = Optional.of(new SqlRefusal("23503", "the old store refuses it"));
+
+    @BeforeEach
+    void cutOver() {
+        store.turn("NEW");
+        router.hold("land");
+    }
+
+    private List<String> prepared() {
+        return store.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void yesCommits(boolean prepares) throws Exception {
+        router.prepares = prepares;
+        try (RawClient client = client().send(query(WRITE))) {
+            CompletableFuture<Object> landing = router.awaitHeld("land");
+            assertThat(store.ids()).isEmpty();
+            assertThat(prepared()).hasSize(prepares ? 1 : 0);
+            assertSilent(client);
+
+            landing.complete(Optional.empty());
+            assertThat(client.read()).isEqualTo("C:INSERT 0 1 Z:I");
+        }
+        assertThat(store.ids()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRollsBack(boolean prepares) throws Exception {
+        router.prepares = prepares;
+        try (RawClient client = client().send(query(WRITE))) {
+            router.awaitHeld("land").complete(NO);
+
+            assertThat(client.read()).isEqualTo("E:23503 Z:I");
+            assertThat(client.ask("SELECT pg_advisory_unlock(77)"))
+                    .as("a held one was unsealed")
+                    .contains(prepares ? "D:f" : "D:t");
+        }
+        assertThat(store.ids()).isEmpty();
+        assertThat(prepared()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silenceGoesByTheDecision(boolean hadLanded) throws Exception {
+        router.hold("decide");
+        try (RawClient client = client().send(query(WRITE))) {
+            router.awaitHeld("land").completeExceptionally(new TimeoutException());
+            router.awaitHeld("decide").complete(hadLanded ? Optional.empty() : NO);
+
+            assertThat(client.read()).isEqualTo(hadLanded ? "C:INSERT 0 1 Z:I" : "E:23503 Z:I");
+        }
+        assertThat(store.ids()).hasSize(hadLanded ? 1 : 0);
+    }
+
+    @Test
+    void withNoDecisionAPreparedOneIsLeftToTheResolver() throws Exception {
+        router.prepares = true;
+        router.hold("decide");
+        try (RawClient client = client().send(query(WRITE))) {
+            router.awaitHeld("land").completeExceptionally(new TimeoutException());
+            router.awaitHeld("decide").completeExceptionally(new TimeoutException());
+
+            assertThat(client.read()).isEqualTo("E:08007 closed");
+        }
+        store.execute("ROLLBACK PREPARED '" + prepared().getFirst() + "'");
+    }
+
+    @Test
+    void aServerThatIsLostWhileItLandsLeavesTheOutcomeUnknown() throws Exception {
+        try (RawClient client = client().send(query(WRITE))) {
+            var _ = router.awaitHeld("land");
+            store.terminateSessions();
+
+            assertThat(client.read()).isEqualTo("E:08007 closed");
+        }
+    }
+
+    @Test
+    void neitherACancelNorTheClientsLeavingStopsALanding() throws Exception {
+        RawClient client = client().send(query(WRITE));
+        CompletableFuture<Object> landing = router.awaitHeld("land");
+        client.cancelAt(port.address().getPort(), 0);
+        client.close();
+        try (RawClient other = client()) {
+            other.ask("SELECT 1");
+        }
+
+        landing.complete(Optional.empty());
+        await(() -> port.sessions().isEmpty());
+        assertThat(store.ids()).containsExactly("1");
+    }
+
+    @Test
+    void aDeferredRuleIsCheckedBeforeAnythingLands() {
+        try (RawClient client = client()) {
+            assertThat(client.ask("INSERT INTO late VALUES (1), (1)")).isEqualTo("E:23505 Z:I");
+        }
+        assertThat(router.calls).doesNotContain("land");
+    }
+
+    @Test
+    void aPreparedOneIsFinishedAsTheRoleThatItTookLocally() throws Exception {
+        String role = store.name + "_writer";
+        StandInStore.asSuperuser(store.name, "CREATE ROLE " + role + " ROLE " + StandInStore.SERVER.owner());
+        router.prepares = true;
+        try (RawClient client = client().send(query("BEGIN; SET LOCAL ROLE " + role + "; " + WRITE + "; COMMIT"))) {
+            router.awaitHeld("land").complete(Optional.empty());
+
+            assertThat(client.read()).endsWith("C:COMMIT Z:I");
+            assertThat(client.ask("SHOW role")).contains("D:none");
+        }
+        assertThat(store.ids()).containsExactly("1");
+    }
+
+    @Test
+    void theClientCannotReadThePass() {
+        try (RawClient client = client()) {
+            client.ask("SELECT 1");
+
+            assertThat(client.ask("SELECT count(*) FROM pg_prepared_statements WHERE statement LIKE '%secret%'"))
+                    .contains("D:0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "BEGIN; SELECT 1", "BEGIN; EXPLAIN TABLE notes", "BEGIN; SELECT 1 / 0"})
+    void aReadIsAnsweredOnceTheOldStoreHasVouched(String sql) throws Exception {
+        router.hold("vouch");
+        try (RawClient client = client().send(query(sql))) {
+            CompletableFuture<Object> vouch = router.awaitHeld("vouch");
+            assertSilent(client);
+
+            vouch.complete(true);
+            assertThat(client.read()).doesNotContain("closed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT current_database()", "BEGIN; SELECT current_database()"})
+    void aReadOfADetachedStoreRunsAgainInTheOldOne(String sql) throws Exception {
+        StandInStore old = new StandInStore();
+        old.turn("ALONE");
+        router.hold("vouch");
+        try (RawClient client = client().send(query(sql))) {
+            CompletableFuture<Object> vouch = router.awaitHeld("vouch");
+            router.route(old.at("127.0.0.1"));
+            vouch.complete(false);
+
+            assertThat(client.read())
+                    .contains("T D:" + old.name + " C:SELECT 1")
+                    .doesNotContain(store.name);
+        }
+    }
+
+    @Test
+    void aPipelineThatRunsAgainDescribesItsRows() throws Exception {
+        router.hold("vouch");
+        try (RawClient client = client()) {
+            client.send(run("SELECT 'x'").andThen(message('D', "P\0")).andThen(FLUSH));
+            CompletableFuture<Object> vouch = router.awaitHeld("vouch");
+            assertSilent(client);
+            vouch.complete(false);
+
+            assertThat(client.readUntil('T')).isEqualTo("1 2 D:x C:SELECT 1 T");
+        }
+    }
+
+    @Test
+    void aPipelineThatHasSeenADetachedStoreFailsAndKeepsItsSession() throws Exception {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; SELECT 1");
+            router.hold("vouch");
+            client.send(run("SELECT 'x'").andThen(FLUSH));
+            router.awaitHeld("vouch").complete(false);
+
+            assertThat(client.readUntil('E')).doesNotContain("D:").endsWith("E:40001");
+            assertThat(client.send(run("SELECT 'y'").andThen(SYNC)).read()).isEqualTo("Z:E");
+        }
+    }
+
+    @Test
+    void aBlockThatHasSeenADetachedStoreFails() throws Exception {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; SELECT 1");
+            router.hold("vouch");
+            client.send(query("SELECT 2"));
+            router.awaitHeld("vouch").complete(false);
+
+            assertThat(client.read()).isEqualTo("T E:40001 Z:E");
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package dev.switchback.router.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The rest of a router, with one database {@code notes}. Its calls succeed at once, but for those that a test holds. */
+final class StandInRouter implements Databases, Database, Room, Roster {
+    final List<String> calls = new CopyOnWriteArrayList<>();
+    final AtomicLong usedBytes = new AtomicLong();
+    final List<SqlPort> peers = new CopyOnWriteArrayList<>();
+    volatile long capacityBytes = 48 << 20;
+    volatile boolean prepares;
+
+    private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+    private final Map<String, BlockingQueue<CompletableFuture<Object>>> held = new ConcurrentHashMap<>();
+    private final Set<String> holding = ConcurrentHashMap.newKeySet();
+    private volatile Destination destination;
+    private volatile boolean abandonsOthers;
+
+    void route(Destination to) {
+        destination = to;
+        watchers.forEach(Runnable::run);
+    }
+
+    void detachTo(Destination to) {
+        abandonsOthers = true;
+        route(to);
+    }
+
+    /** The next call of that name waits for the test. */
+    void hold(String call) {
+        holding.add(call);
+    }
+
+    CompletableFuture<Object> awaitHeld(String call) throws InterruptedException {
+        return queueOf(call).take();
+    }
+
+    private BlockingQueue<CompletableFuture<Object>> queueOf(String call) {
+        return held.computeIfAbsent(call, _ -> new LinkedBlockingQueue<>());
+    }
+
+    @SuppressWarnings("unchecked")
+    private <T> CompletableFuture<T> call(String name, T usually) {
+        calls.add(name);
+        if (!holding.remove(name)) {
+            return CompletableFuture.supplyAsync(() -> usually);
+        }
+        CompletableFuture<Object> pending = new CompletableFuture<>();
+        queueOf(name).add(pending);
+        return pending.thenApply(answer -> (T) answer);
+    }
+
+    @Override
+    public Database named(String name) {
+        if (!name.equals("notes")) {
+            throw new SqlRefusal("3D000", "no dataset named " + name);
+        }
+        return this;
+    }
+
+    @Override
+    public void watch(Runnable routesChanged) {
+        watchers.add(routesChanged);
+    }
+
+    @Override
+    public String dataset() {
+        return "notes";
+    }
+
+    @Override
+    public Destination destination() {
+        return destination;
+    }
+
+    @Override
+    public CompletableFuture<?> foundClosed(Destination tried) {
+        calls.add("closed");
+        return new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public boolean hasAbandoned(Destination store) {
+        return abandonsOthers && !store.server().equals(destination.server());
+    }
+
+    @Override
+    public Entry entered(Destination store, List<String> row) {
+        return new StandInEntry(row.get(0), Entry.Mode.valueOf(row.get(1)));
+    }
+
+    @Override
+    public long capacityBytes() {
+        return capacityBytes;
+    }
+
+    @Override
+    public synchronized boolean take(long bytes) {
+        boolean fits = usedBytes.get() + bytes <= capacityBytes;
+        usedBytes.addAndGet(fits ? bytes : 0);
+        return fits;
+    }
+
+    @Override
+    public void giveBack(long bytes) {
+        usedBytes.addAndGet(-bytes);
+    }
+
+    @Override
+    public void requireServing() {}
+
+    @Override
+    public int ownNumber() {
+        return 7;
+    }
+
+    @Override
+    public CompletableFuture<?> passOnCancel(int router, long key) {
+        calls.add("cancel for " + router);
+        return CompletableFuture.allOf(
+                peers.stream().map(peer -> peer.cancel(key)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private final class StandInEntry implements Entry {
+        private final String gate;
+        private final Mode mode;
+
+        StandInEntry(String gate, Mode mode) {
+            this.gate = gate;
+            this.mode = mode;
+        }
+
+        @Override
+        public Mode mode() {
+            return mode;
+        }
+
+        @Override
+        public String gate() {
+            return gate;
+        }
+
+        @Override
+        public CompletableFuture<?> settle(List<String> notes) {
+            return call("settle", true);
+        }
+
+        @Override
+        public CompletableFuture<?> mayCommit(List<String> notes) {
+            return call("mayCommit", true);
+        }
+
+        @Override
+        public String beforeCommitSql(boolean inBlock) {
+            return inBlock ? "SELECT true" : null;
+        }
+
+        @Override
+        public String doubtSql(long transactionId) {
+            return "SELECT";
+        }
+
+        @Override
+        public String unsettledSql() {
+            return "SELECT unsettled FROM public.fence";
+        }
+
+        @Override
+        public CompletableFuture<?> settleReads() {
+            return call("settleReads", true);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> vouch() {
+            return call("vouch", true);
+        }
+
+        @Override
+        public String sealSql() {
+            return "SELECT pg_current_xact_id_if_assigned()::text WHERE $1::text = 'se' || 'cret'";
+        }
+
+        @Override
+        public String sealPass() {
+            return "secret";
+        }
+
+        @Override
+        public Sealed sealed(List<byte[]> row) {
+            return row.getFirst() == null ? null : new StandInSealed(new String(row.getFirst(), UTF_8));
+        }
+    }
+
+    private final class StandInSealed implements Entry.Sealed {
+        private final String xid;
+
+        StandInSealed(String xid) {
+            this.xid = xid;
+        }
+
+        @Override
+        public String prepareAs() {
+            return prepares ? "sb_" + xid : null;
+        }
+
+        @Override
+        public CompletableFuture<Optional<SqlRefusal>> land() {
+            return call("land", Optional.empty());
+        }
+
+        @Override
+        public CompletableFuture<Optional<SqlRefusal>> decide() {
+            return call("decide", Optional.empty());
+        }
+
+        @Override
+        public String unsealSql() {
+            // A lock of the session's outlasts the rollback, and so shows that this ran.
+            return "SELECT pg_advisory_lock(77)";
+        }
+
+        @Override
+        public String doubt() {
+            return null;
+        }
+    }
+}
