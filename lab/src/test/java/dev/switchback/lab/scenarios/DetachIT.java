@@ -76,13 +76,13 @@ class DetachIT extends MoveScenario {
         assertThat(new LinkEnd(this, Side.NEW).isOpen())
                 .as("it takes itself for the authority")
                 .isTrue();
-        assertThat(reader.texts(selectPay(ANN))).containsExactly("1");
+        assertThat(payIn(Side.NEW, ANN)).containsExactly("1");
         cluster.thaw(staleAgent, STALE_ROUTER);
         for (String agent : cluster.fleet().agents()) {
             assertThat(cluster.client(List.of(agent)).post(DataRequest.PATH, staleRead, DataReply.class, PATIENCE))
                     .isNotInstanceOf(DataReply.Served.class);
         }
-        assertThatThrownBy(reader::commit).isInstanceOf(SqlSession.Failure.class);
+        assertThatThrownBy(() -> reader.texts(selectPay(ANN))).isInstanceOf(SqlSession.Failure.class);
         assertThatThrownBy(writer::commit).isInstanceOf(SqlSession.Failure.class);
         assertThatThrownBy(() -> staleService.autoCommitted(ANN, selectPay(ANN)))
                 .isInstanceOf(SqlSession.Failure.class);
