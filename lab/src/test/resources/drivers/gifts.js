@@ -1,4 +1,4 @@
-// Makes gifts with node-postgres until its input ends, and prints how many, and how many more got 40001.
+// Makes gifts with node-postgres until its input ends, and prints how many.
 // Arguments: URL, and whether it owns its session.
 const assert = require('node:assert');
 const { setTimeout } = require('node:timers/promises');
@@ -20,20 +20,13 @@ async function main(url, ownSession) {
     await client.query('COMMIT');
     assert.equal(payee.mood, 'glad');
   };
-  let gifts = 0, refused = 0;
-  while (!ended) {
-    try {
-      await give(1 + gifts % 50);
-      gifts++;
-    } catch (failure) {
-      if (failure.code !== '40001') throw failure;
-      await client.query('ROLLBACK');
-      refused++;
-    }
+  let gifts = 0;
+  for (; !ended; gifts++) {
+    await give(1 + gifts % 50);
     await setTimeout(10);
   }
   await client.end();
-  console.log(`${gifts} ${refused}`);
+  console.log(String(gifts));
 }
 
 main(process.argv[2], process.argv[3] === 'true');

@@ -1,4 +1,4 @@
-"""Makes gifts with psycopg until its input ends. Prints how many, and how many more got 40001.
+"""Makes gifts with psycopg until its input ends, and prints how many.
 
 Arguments: URL, and whether it owns its session."""
 import select
@@ -23,11 +23,8 @@ own_session = sys.argv[2] == "true"
 with psycopg.connect(sys.argv[1], autocommit=True, prepare_threshold=0 if own_session else None) as connection:
     if own_session:
         connection.execute("SET app.holder = 'psycopg'")
-    gifts = refused = 0
+    gifts = 0
     while not select.select([sys.stdin], [], [], 0.01)[0]:
-        try:
-            give(connection, 1 + gifts % 50)
-            gifts += 1
-        except psycopg.errors.SerializationFailure:
-            refused += 1
-    print(gifts, refused)
+        give(connection, 1 + gifts % 50)
+        gifts += 1
+    print(gifts)

@@ -141,7 +141,7 @@ final class PortScenario implements Callable<Integer> {
                     handOver(handoff % 2 == 0 ? "rollback" : "cutover");
                 }
                 Waiting.sleep(BETWEEN_HANDOFFS);
-                report.put("failed_requests", clients.stop().failed());
+                clients.stop();
             }
             double[] micros = loggedMicros(clients);
             report.put("handoffs", handoffs)

@@ -14,11 +14,8 @@ import java.util.stream.Stream;
 
 /** A run of PostgreSQL's own pgbench. */
 public record Pgbench(Process process) implements AutoCloseable {
-    private static final Pattern COUNTS =
-            Pattern.compile("actually processed: (\\d+).*?number of failed transactions: (\\d+)", Pattern.DOTALL);
-
-    /** Those that {@code failed} did so with a serialization failure or a deadlock. Any other error ends the run. */
-    public record Counts(long committed, long failed) {}
+    private static final Pattern PROCESSED = Pattern.compile("actually processed: (\\d+)");
+    private static final Pattern FAILURE = Pattern.compile("error|failed transactions: [1-9]");
 
     /** The program that came with the server. */
     public static String program(Shards asSuperuser) {
@@ -44,11 +41,12 @@ public record Pgbench(Process process) implements AutoCloseable {
         }
     }
 
-    /** Waits for its end, and gives what it printed. Fails if a client did. */
+    /** Waits for its end, and gives what it printed. Fails if a client or a transaction did. */
     public String report() {
         try {
             String report = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            if (process.onExit().join().exitValue() != 0 || report.contains("error")) {
+            if (process.onExit().join().exitValue() != 0
+                    || FAILURE.matcher(report).find()) {
                 throw new IllegalStateException("pgbench failed: " + report);
             }
             return report;
@@ -57,8 +55,8 @@ public record Pgbench(Process process) implements AutoCloseable {
         }
     }
 
-    /** Ends a timed run as its timer would, so that clients finish their transactions. */
-    public Counts stop() {
+    /** Ends a timed run as its timer would, so that clients finish their transactions. Gives how many there were. */
+    public long stop() {
         try {
             new ProcessBuilder("sh", "-c", "kill -ALRM " + process.pid())
                     .start()
@@ -68,11 +66,11 @@ public record Pgbench(Process process) implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         String report = report();
-        Matcher count = COUNTS.matcher(report);
+        Matcher count = PROCESSED.matcher(report);
         if (!count.find()) {
             throw new IllegalStateException("pgbench gave no count: " + report);
         }
-        return new Counts(Long.parseLong(count.group(1)), Long.parseLong(count.group(2)));
+        return Long.parseLong(count.group(1));
     }
 
     @Override

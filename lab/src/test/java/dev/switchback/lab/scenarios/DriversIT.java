@@ -6,37 +6,31 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.switchback.lab.bank.Bank;
 import dev.switchback.lab.data.PgBouncer;
 import dev.switchback.lab.data.Pgbench;
-import dev.switchback.lab.data.Pgbench.Counts;
 import dev.switchback.lab.data.Shards;
-import jakarta.persistence.PersistenceException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Four unchanged clients write at once, on the port, through a whole move. None may see an error at a handoff. */
+/** Four unchanged clients write at once, on the port, through a whole move. None retries, and none may see an error. */
 class DriversIT extends PortScenario {
     private static final String SOURCES = "src/test/resources/drivers/";
-    private static final int MOST_CONNECTIONS = 2;
     private static final int GIFTS_A_STEP = 12;
     private static final String MORE_SCHEMA = """
             ; CREATE INDEX ON transfers (payee_id);
             CREATE TYPE mood AS ENUM ('sad', 'glad');
             ALTER TABLE accounts ADD mood mood""";
 
-    /** By the holder of the accounts that it opens. Each stops its client. */
-    private final Map<String, Callable<Counts>> clients = new LinkedHashMap<>();
+    /** By the holder of the accounts that it opens. Each stops its client, and gives how many gifts were acknowledged. */
+    private final Map<String, Callable<Long>> clients = new LinkedHashMap<>();
 
-    private final Map<String, Long> acknowledged = new HashMap<>();
     private final List<Callable<?>> watches = new ArrayList<>();
 
     @ParameterizedTest
@@ -55,30 +49,19 @@ class DriversIT extends PortScenario {
 
         awaitGifts();
         startMove();
-        for (int handoff = 0; handoff < 3; handoff++) {
+        for (int handoff = 0; handoff < 4; handoff++) {
             awaitGifts();
             handOver();
         }
-        awaitGifts();
-        stopClients(0);
-
-        // A detach waits for no transaction, so one that is open on the new store just then gets 40001.
-        startClients(database, !behindPgBouncer);
+        // From the old store, since a detach after cutover ends the transactions that are open on the new one.
         awaitGifts();
         run("rollback", "--detach");
         awaitGifts();
-        stopClients(MOST_CONNECTIONS);
-    }
 
-    private void stopClients(int mostFailures) throws Exception {
         for (var client : clients.entrySet()) {
-            Counts counts = client.getValue().call();
-            assertThat(counts.failed()).as("failures of %s", client.getKey()).isLessThanOrEqualTo(mostFailures);
-            assertThat(giftsOf(client.getKey()))
-                    .as("gifts of %s", client.getKey())
-                    .isEqualTo(acknowledged.merge(client.getKey(), counts.committed(), Long::sum));
+            long acknowledged = client.getValue().call();
+            assertThat(giftsOf(client.getKey())).as(client.getKey()).isEqualTo(acknowledged);
         }
-        watches.clear();
         assertThat(store(Side.OLD).sum(Bank.UNBALANCED)).isZero();
     }
 
@@ -93,27 +76,18 @@ class DriversIT extends PortScenario {
                 "--no-vacuum",
                 "--file=" + SOURCES + "gifts.sql",
                 "--protocol=" + (ownSession ? "prepared" : "extended"),
-                "--client=" + MOST_CONNECTIONS,
+                "--client=2",
                 "--rate=50",
                 "--time=3600"));
         clients.put("pgbench", pgbench::stop);
         watches.add(() -> pgbench.process().isAlive() ? "" : pgbench.report());
 
         Bank bank = closedAtTheEnd(new Bank(database.jdbcUrl(0) + (ownSession ? "" : "&prepareThreshold=0")));
-        AtomicLong failed = new AtomicLong();
-        Repeater hibernate = closedAtTheEnd(new Repeater(() -> {
-            try {
-                bank.gift(1 + ThreadLocalRandom.current().nextInt(Bank.FOUNDERS), "hibernate", 11);
-            } catch (PersistenceException failure) {
-                assertThat(failure)
-                        .rootCause()
-                        .hasFieldOrPropertyWithValue("SQLState", SqlSession.SERIALIZATION_FAILURE);
-                failed.incrementAndGet();
-            }
-        }));
+        Repeater hibernate = closedAtTheEnd(new Repeater(
+                () -> bank.gift(1 + ThreadLocalRandom.current().nextInt(Bank.FOUNDERS), "hibernate", 11)));
         clients.put("hibernate", () -> {
             hibernate.close();
-            return new Counts(hibernate.done() - failed.get(), failed.get());
+            return hibernate.done();
         });
         watches.add(hibernate::done);
     }
@@ -128,12 +102,11 @@ class DriversIT extends PortScenario {
                                 .toString());
         Process process = builder.start();
         closedAtTheEnd(process::destroy);
-        Callable<Counts> stop = () -> {
+        Callable<Long> stop = () -> {
             process.getOutputStream().close();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             assertThat(process.waitFor()).as("%s: %s", holder, output).isZero();
-            String[] counts = output.strip().split(" ", -1);
-            return new Counts(Long.parseLong(counts[0]), Long.parseLong(counts[1]));
+            return Long.parseLong(output.strip());
         };
         clients.put(holder, stop);
         watches.add(() -> process.isAlive() ? 0 : stop.call());

@@ -126,8 +126,15 @@ class LikeTheDriverIT extends JdbcScenario {
         alike(serializable, readOnly, manual, deferrable, modes);
         alike(manual, doing(connection -> connection.setSchema("b")), serializable, readOnly, modes);
         alike(manual, serializable, execute("SET TRANSACTION NONSENSE"), deferrable, modes);
-        alike(manual, serializable, execute("INSERT INTO notes VALUES (1)"), readOnly, commit);
-        assertThat(ids()).containsExactly("1");
+        Step[] readOnlyAfterAWrite = {manual, serializable, execute("INSERT INTO notes VALUES (1)"), readOnly, commit};
+        if (authority() == Side.OLD) {
+            alike(readOnlyAfterAWrite);
+            assertThat(ids()).containsExactly("1");
+        } else {
+            // The seal is a write, and PostgreSQL makes no transaction writable again.
+            assertThat(outcomes(wrapped(), readOnlyAfterAWrite)).endsWith("done", "25006");
+            assertThat(ids()).isEmpty();
+        }
     }
 
     @Case

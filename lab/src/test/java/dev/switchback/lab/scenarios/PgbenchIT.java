@@ -21,10 +21,9 @@ class PgbenchIT extends SameNameScenario {
 
         long processed = 0;
         for (Pgbench client : clients) {
-            Pgbench.Counts own = client.stop();
-            assertThat(own.failed()).isZero();
-            assertThat(own.committed()).isPositive();
-            processed += own.committed();
+            long own = client.stop();
+            assertThat(own).isPositive();
+            processed += own;
         }
         assertThat(database().sum("SELECT count(*) FROM pgbench_history")).isEqualTo(processed);
         assertThat(Stream.of(
