@@ -89,6 +89,7 @@ class StoreOutageIT extends MoveScenario {
         startLoad();
         startWaitingFor(mirror);
         records.put(ANN, employee(history(1))).expect(201);
+        records.put(BOB, employee(history(0))).expect(201);
         WrappedSql application = wrapped(Side.values());
 
         Refusal.administer(cluster, mirror, refusal.cause);
