@@ -1,5 +1,6 @@
 package dev.switchback.lab.scenarios;
 
+import dev.switchback.protocol.LayoutId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,7 +136,7 @@ class DetachIT extends MoveScenario {
         awaitRest();
 
         restore.run();
-        awaitStatus("the loss is seen", status -> status.waiting().toString().contains(Side.OLD.server));
+        awaitStatus("the loss is seen", status -> status.waiting().toString().contains(Side.OLD.server + ": "));
         assertThat(refused("rollback", "--all").codes()).containsOnly("old_store_unreachable");
 
         cluster.restartWhatIsDown();
@@ -186,8 +187,7 @@ class DetachIT extends MoveScenario {
 
     /** What a router sends to an agent while the new store is the authority. */
     private DataRequest readAtTheCurrentRoute(long id) {
-        String begin = SqlTicket.beginStatement(DATASET).replace("?", "'" + id + "'");
-        SqlTicket ticket = Json.read(session(Side.NEW).text(begin), SqlTicket.class);
+        long layout = Long.parseLong(session(Side.NEW).text("SELECT layout FROM switchback_" + DATASET + ".state"));
         Operation get = new Operation(
                 Operation.Kind.GET,
                 List.of(Long.toString(id)),
@@ -195,7 +195,7 @@ class DetachIT extends MoveScenario {
                 null,
                 null,
                 null);
-        DataRequest read = new DataRequest(DATASET, 0, List.of(get), ticket.layout());
+        DataRequest read = new DataRequest(DATASET, 0, List.of(get), new LayoutId(layout));
         assertThat(cluster.client(cluster.fleet().agents()).post(DataRequest.PATH, read, DataReply.class, PATIENCE))
                 .isInstanceOf(DataReply.Served.class);
         return read;
