@@ -1,15 +1,13 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.protocol.LayoutId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Operation;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -46,7 +46,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
 
     @Override
     public Answers write(List<Operation> writes, Duration rowWait) {
-        return server.transactions.run(committer, false, () -> writeEach(writes));
+        return server.transactions.runForAgent(committer, () -> writeEach(writes));
     }
 
     private Answers writeEach(List<Operation> writes) {
@@ -83,7 +83,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
 
     @Override
     public Answers writeAtomically(List<Operation> writes, Duration rowWait) {
-        return server.transactions.run(committer, false, () -> writeAll(writes));
+        return server.transactions.runForAgent(committer, () -> writeAll(writes));
     }
 
     private Answers writeAll(List<Operation> writes) {

@@ -262,9 +262,8 @@ record MemoryRanges(MemorySide side) implements Ranges {
     private void storeThoseServed(List<Cargo.Item> items) {
         side.move();
         MemoryServer server = side.server();
-        server.transactions.run(
+        server.transactions.runForAgent(
                 side.committer(),
-                false,
                 () -> items.stream()
                         .filter(item -> server.servingEpoch(item.key()) != null)
                         .map(item -> server.store(item.key(), item.value(), server.servingEpoch(item.key()), 0))

@@ -22,10 +22,6 @@ import java.util.Map;
 
 /** Servers in memory. */
 public final class MemoryStores implements Stores {
-    private static final Committer NOBODY = _ -> {
-        throw MemoryServer.notReady("it was not opened for writing");
-    };
-
     private final Map<String, MemoryServer> servers = new HashMap<>();
     private final boolean serial;
 
@@ -64,7 +60,11 @@ public final class MemoryStores implements Stores {
             case "rehearse" -> rehearse((Inspection.OfPlan) arguments[0]);
             case "open" -> open((DatasetOrders) arguments[0], (int) arguments[1]);
             case "openSide" ->
-                openSide((DatasetOrders) arguments[0], (int) arguments[1], (boolean) arguments[2], NOBODY);
+                openSide(
+                        (DatasetOrders) arguments[0],
+                        (int) arguments[1],
+                        (boolean) arguments[2],
+                        MemoryTransactions.NOBODY);
             case "openNewSide" ->
                 openSide((DatasetOrders) arguments[0], (int) arguments[1], false, (Committer) arguments[2]);
             case "openRemnant" -> openRemnant((DatasetOrders) arguments[0], (int) arguments[1]);
@@ -78,7 +78,7 @@ public final class MemoryStores implements Stores {
     }
 
     private Shard open(DatasetOrders dataset, int shard) {
-        return new MemoryShard(server(dataset.store(), shard), shard, NOBODY);
+        return new MemoryShard(server(dataset.store(), shard), shard, MemoryTransactions.NOBODY);
     }
 
     private Side openSide(DatasetOrders dataset, int link, boolean old, Committer committer) {

@@ -21,6 +21,11 @@ import java.util.stream.Stream;
  * single step, so it can miss no roll forward.
  */
 final class MemoryTransactions {
+    /** For a store that was not opened as a move's new one. */
+    static final Committer NOBODY = _ -> {
+        throw MemoryServer.notReady("it was not opened for writing");
+    };
+
     private final MemoryServer server;
     private final List<Disk.SealedWrite> held = new ArrayList<>();
     private final List<Disk.SealedWrite> lost = new ArrayList<>();
@@ -31,6 +36,14 @@ final class MemoryTransactions {
 
     MemoryTransactions(MemoryServer server) {
         this.server = server;
+    }
+
+    /** An agent's, which begins with a function that goes with the move. */
+    <T> T runForAgent(Committer committer, Supplier<T> work) {
+        if (server.disk.move == null && !committer.equals(NOBODY)) {
+            throw MemoryServer.notReady("the function went with the move");
+        }
+        return run(committer, false, work);
     }
 
     /** Runs it as one transaction. What it writes of a new store's mirrored records is seen only once the committer has committed. */
