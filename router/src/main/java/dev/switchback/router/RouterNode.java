@@ -7,11 +7,13 @@ import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.router.port.RoutedDatabases;
+import dev.switchback.router.port.SessionCensus;
 import dev.switchback.router.sql.SqlPort;
 import io.micrometer.core.instrument.Gauge;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A running router. It listens at once, and answers 503 until it is on the roll. */
@@ -55,14 +57,15 @@ public final class RouterNode implements AutoCloseable {
         SqlPort opened = null;
         boolean listening = false;
         try {
+            RoutedDatabases databases =
+                    new RoutedDatabases(new PortCluster(server, config, routes, limits), System.getenv());
             if (sql != null) {
                 SessionRoom room = new SessionRoom(budget, limits.connectionBytes());
                 Gauge.builder("switchback.router.sql.bytes", room::usedBytes).register(server.metrics());
-                RoutedDatabases databases =
-                        new RoutedDatabases(new PortCluster(server, config, routes, limits), System.getenv());
                 opened = SqlPort.start(sql, config.tls(), databases, room, new Peers(config, roll), server.metrics());
             }
             SqlPort port = opened;
+            Predicate<HttpServerRequest> forPort = port == null ? _ -> false : callsOfNodes(server, port, databases);
             server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
@@ -75,7 +78,7 @@ public final class RouterNode implements AutoCloseable {
                 return request -> {
                     connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
-                    if (port == null || !Peers.servesCancel(request, server.door(), port)) {
+                    if (!forPort.test(request)) {
                         api.handle(request);
                     }
                 };
@@ -92,6 +95,14 @@ public final class RouterNode implements AutoCloseable {
         roll.start();
         DataReply.warmUp();
         return new RouterNode(server, roll, budget, opened, limits);
+    }
+
+    /** Serves what other nodes ask of the SQL port, and says whether the request was such. */
+    private static Predicate<HttpServerRequest> callsOfNodes(
+            NodeServer server, SqlPort port, RoutedDatabases databases) {
+        SessionReports reports =
+                new SessionReports(server, new SessionCensus(databases, port::sessions, port::tryLogin));
+        return request -> Peers.servesCancel(request, server.door(), port) || reports.serves(request);
     }
 
     /** By the table that the router holds, so no controller has to be up. */

@@ -1,0 +1,45 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.data.SqlTicket;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** A move with the plan's defaults waits for those who bypass the SQL port, and for sessions that could not follow. */
+class PortGatesIT extends PortScenario {
+    private static final String COUNT = "UPDATE tally SET n = n + 1";
+
+    @Test
+    void startWaitsForDirectWritersAndCutoverForSessions() throws SQLException {
+        adopt(
+                "CREATE TABLE tally (id integer PRIMARY KEY, n integer); INSERT INTO tally VALUES (1, 0)",
+                "{tally: {record_key: [id]}}");
+        SqlSession nightly = session(Side.OLD);
+        nightly.run("SET application_name = nightly; " + COUNT);
+        String plan = MoveScenario.byDefaults(migration, DATASET);
+        assertThat(blockersOf(3, "start", cluster.file("plan.yaml", plan)).codes())
+                .containsExactly("unwrapped_writers");
+
+        String writer = nightly.text("SELECT session_user || ' (nightly)'");
+        operator.run("start", cluster.file("plan.yaml", plan + "direct_writers_gone: ['" + writer + "']"), "--wait");
+        assertThatThrownBy(() -> nightly.run(COUNT)).hasMessageStartingWith(SqlTicket.NOT_AUTHORITY);
+
+        SqlSession listener = closedAtTheEnd(new SqlSession(port(), 0));
+        listener.run("LISTEN jobs");
+        awaitStatus("it names the listener", status -> status.notes().toString().contains("a handoff ends 1 session"));
+        assertThat(refused("cutover", "--percent", "50").codes()).containsExactly("port_not_ready");
+
+        String clerk = "clerk_" + System.nanoTime();
+        cluster.asSuperuser(Side.OLD.store).execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'secret'");
+        SqlSession ofClerk = closedAtTheEnd(new SqlSession(DriverManager.getConnection(
+                "jdbc:postgresql://" + cluster.fleet().sql().getLast() + "/" + DATASET, clerk, "secret")));
+        assertThat(refused("cutover").get("port_not_ready").message()).contains(clerk, "cannot log in");
+
+        cluster.asSuperuser(Side.NEW.store).execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'secret'");
+        run("cutover");
+        assertThat(ofClerk.text("SELECT current_user")).isEqualTo(clerk);
+    }
+}
