@@ -35,7 +35,7 @@ class MoveTest extends RouterFixture {
     private static final int LINK = 7;
     private static final String SETTLE = "/v1/datasets/people/settle";
     private static final String TICKET = Json.text(
-            new SettleRequest("people", ORIGINAL, 0, new SqlTicket.Part(LINK, List.of(new Epoch(4))), 77, false));
+            new SettleRequest("people", ORIGINAL, new SqlTicket.Part(LINK, List.of(new Epoch(4))), 77, false));
 
     @Test
     void aRequestThatMeetsTheStartOfAMoveIsPlacedAgainAndLearnsNothingUnderTheOldNumbering() throws IOException {

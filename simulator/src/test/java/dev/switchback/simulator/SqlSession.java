@@ -139,7 +139,7 @@ final class SqlSession {
     /** A reader asks as a probe does. Otherwise it would be answered, while the new store is down, with what may not have settled. */
     private DataReply settle(int ofLink, List<Epoch> epochs, long id) {
         SettleRequest request =
-                new SettleRequest(Items.DATASET, layout, 0, new SqlTicket.Part(ofLink, epochs), id, id == 0);
+                new SettleRequest(Items.DATASET, layout, new SqlTicket.Part(ofLink, epochs), id, id == 0);
         for (int tries = 1; ; tries++) {
             DataReply reply = agents.get().call(agent -> agent.serve(request));
             if (tries == TRIES || !(reply instanceof DataReply.Failed(Problem problem) && problem.status() == 503)) {

@@ -67,7 +67,7 @@ public final class Courier {
         return rounds.next(keys, own, patience);
     }
 
-    /** Settles what nobody waits for: unwrapped SQL at once, and the rest now and then. */
+    /** Settles what nobody waits for: direct SQL at once, and the rest now and then. */
     CompletableFuture<?> tend(Duration patience) {
         if (System.nanoTime() - takeDueNanos >= 0) {
             return settle(patience);

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A link of a move, which looks to its worker like one shard that holds both layouts. */
 public final class LinkWork implements Workplace {
 
-    /** How long an unwrapped SQL write may wait for the courier. */
+    /** How long a direct SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
     private final String name;
@@ -289,7 +289,7 @@ public final class LinkWork implements Workplace {
         ends.old().side().addRules(orders, attempt);
     }
 
-    /** Settles what unwrapped SQL has written, and what a writer or an agent left behind when it crashed. */
+    /** Settles what direct SQL has written, and what a writer or an agent left behind when it crashed. */
     @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {

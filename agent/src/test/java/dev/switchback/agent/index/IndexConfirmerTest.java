@@ -31,7 +31,7 @@ class IndexConfirmerTest {
                 fake(SearchStore.class, Map.of("write", _ -> Map.of())),
                 LAYOUT);
         SettleRequest request =
-                new SettleRequest("people", LAYOUT.id(), 0, new SqlTicket.Part(0, List.of(new Epoch(1))), 77, false);
+                new SettleRequest("people", LAYOUT.id(), new SqlTicket.Part(0, List.of(new Epoch(1))), 77, false);
 
         DataReply reply = new IndexConfirmer(() -> index.couriers(0).toList())
                 .settle(request)

@@ -46,7 +46,7 @@ class LinkConfirmerTest {
         try {
             return new LinkConfirmer(ends, false)
                     .settle(new SettleRequest(
-                            "people", LAYOUT, 0, new SqlTicket.Part(0, List.of(new Epoch(1))), transaction, false));
+                            "people", LAYOUT, new SqlTicket.Part(0, List.of(new Epoch(1))), transaction, false));
         } finally {
             courier.retire();
         }

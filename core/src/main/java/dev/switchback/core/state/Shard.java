@@ -60,7 +60,7 @@ public record Shard(int number, Intent intent, Sighting seen) {
         return Objects.requireNonNull(seen.servers(), "not a link");
     }
 
-    /** Who has just written this link's old store by unwrapped SQL. */
+    /** Who has just written this link's old store by direct SQL. */
     public List<String> unwrappedWriters() {
         MoveFacts move = seen.facts() == null ? null : seen.facts().move();
         return move == null ? List.of() : move.writers();

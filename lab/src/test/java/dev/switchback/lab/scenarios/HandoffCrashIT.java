@@ -115,7 +115,7 @@ class HandoffCrashIT extends OperationsScenario {
                     yield holdWithACommitInDoubt(from, to)::close;
                 }
                 SqlSession hold = to.holdRecord(ANN);
-                from.writeJustBeforeClosing(ANN, update(ANN, history(2)));
+                from.writeJustBeforeClosing(update(ANN, history(2)));
                 run(target.handoff, "--no-wait");
                 await("the first side is closed", from::isClosed);
                 from.forgetLastWrite();

@@ -2,8 +2,6 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.protocol.data.SqlTicket;
-
 /** One server's end of the first link, seen and held from outside with plain SQL. */
 final class LinkEnd {
     private static final String SCHEMA = "switchbackmv_" + QuillmarkScenario.DATASET;
@@ -85,15 +83,12 @@ final class LinkEnd {
      * A handoff drains before it closes too, so only a write at the last moment leaves it something to drain afterwards.
      * This makes one in the closing transaction itself. The record must be in the link's first slice.
      */
-    void writeJustBeforeClosing(long id, String write) {
-        String begin = SqlTicket.beginStatement(QuillmarkScenario.DATASET)
-                .replace("SELECT", "PERFORM")
-                .replace("?", "'" + id + "'");
+    void writeJustBeforeClosing(String write) {
         observer.run("""
-    CREATE FUNCTION last_write() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN %s; %s; RETURN NEW; END $$;
+    CREATE FUNCTION last_write() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN SET LOCAL switchback.port = on; %s; RETURN NEW; END $$;
     CREATE TRIGGER last_write BEFORE UPDATE ON %s.fences
     FOR EACH ROW WHEN (OLD.slice = 0 AND OLD.authority AND NOT NEW.authority) EXECUTE FUNCTION last_write()
-    """.formatted(begin, write, SCHEMA));
+    """.formatted(write, SCHEMA));
     }
 
     void forgetLastWrite() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.job.Operator;
-import dev.switchback.protocol.data.SqlTicket;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +70,6 @@ class TakeoverIT extends MoveScenario {
 
     private static String wrappedWrite(long id, int gross) {
         return "BEGIN; %s; UPDATE employees SET pay_history = '%s' WHERE id = %d; COMMIT"
-                .formatted(SqlTicket.beginStatement(DATASET).replace("?", "'" + id + "'"), history(gross), id);
+                .formatted("SELECT switchbacksql_%s.begin('%d')".formatted(DATASET, id), history(gross), id);
     }
 }

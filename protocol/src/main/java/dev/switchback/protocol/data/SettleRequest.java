@@ -8,7 +8,6 @@ import dev.switchback.protocol.LayoutId;
  *
  * <ul>
  *   <li>{@code Served}, with no results: it is settled.
- *   <li>422 {@code misfit}: the other store rejected its writes, which have been undone.
  *   <li>409 {@code stale_read}: it wrote nothing, and what it read may not be shown. Run it again.
  *   <li>503: ask again. 504: it will never be known.
  * </ul>
@@ -16,8 +15,7 @@ import dev.switchback.protocol.LayoutId;
  * @param transaction {@code pg_current_xact_id_if_assigned()}, or 0 if it wrote nothing
  * @param probe it comes before a commit, with no transaction, and asks whether a write could be settled now
  */
-public record SettleRequest(
-        String dataset, LayoutId layout, long mark, SqlTicket.Part part, long transaction, boolean probe) {
+public record SettleRequest(String dataset, LayoutId layout, SqlTicket.Part part, long transaction, boolean probe) {
     /** The code of a 503 that says to ask again, because the other store is well and is working through earlier writes. */
     public static final String BACKLOG = "backlog";
 

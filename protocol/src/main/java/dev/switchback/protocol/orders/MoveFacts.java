@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param alone its authority serves every slice with no mirror: before it is attached, after a detach, and at contract. A
  *     detached link says so once it is also ready for the move to be removed.
  * @param leftovers its share of {@link DatasetOrders#leftovers} has not yet been dropped
- * @param writers the roles and applications that have just written the old store by unwrapped SQL. Cutover would fence
+ * @param writers the roles and applications that have just written the old store by direct SQL. Cutover would fence
  *     them out.
  * @param suspended its new store may lack writes, and the old one serves meanwhile. Such a link does not count as alone.
  * @param newIsBlank its new store has been through no readmit since it was built, so it has been sent nothing. The

@@ -65,7 +65,7 @@ final class RoutedEntry implements Entry {
 
     @Override
     public String doubtSql(long transactionId) {
-        return SqlTicket.doubtStatement(dataset, transactionId);
+        return new StoreCalls(dataset).doubt(transactionId);
     }
 
     @Override
@@ -85,7 +85,6 @@ final class RoutedEntry implements Entry {
                 .map(link -> new SettleRequest(
                         dataset,
                         Objects.requireNonNull(admission.layout()),
-                        0,
                         new SqlTicket.Part(link.link(), link.epochs()),
                         0,
                         false))

@@ -78,12 +78,7 @@ final class Settlements {
                 .map(text -> Json.read(text, Note.class))
                 .flatMap(note -> note.ticket().parts().stream()
                         .map(part -> new SettleRequest(
-                                note.dataset(),
-                                note.ticket().layout(),
-                                0,
-                                part,
-                                probe ? 0 : note.transaction(),
-                                probe)));
+                                note.dataset(), note.ticket().layout(), part, probe ? 0 : note.transaction(), probe)));
     }
 
     private CompletableFuture<Void> settle(SettleRequest request) {

@@ -22,6 +22,10 @@ record StoreCalls(String dataset) {
         return "SELECT * FROM " + function("seal(" + gaps + ", $1)");
     }
 
+    String doubt(long transaction) {
+        return "SELECT " + function("doubt(" + transaction + ")");
+    }
+
     String unseal() {
         return "SELECT " + function("unseal()");
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param number orders the looks of one boot
  * @param standing absent until the move is installed
  * @param fingerprint changes with the tables' columns, and when one of our triggers is disabled
- * @param writers who has just written by unwrapped SQL
+ * @param writers who has just written by direct SQL
  * @param outdated {@link Side#refit} or {@link Side#addRules} has work to do
  * @param scripts until cutover, those that a schema tool's history lists as run, by the history's name
  */

@@ -8,7 +8,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
@@ -135,7 +134,7 @@ class CancelledCommitTest {
                         .texts("UPDATE items SET code = 'new' WHERE id = 1 RETURNING pg_current_xact_id()")
                         .getFirst();
                 waitForStandby(rig.database, true);
-                rig.database.write(SqlTicket.doubtStatement(Fixtures.DATASET, Long.parseLong(id)));
+                rig.database.write(NAMES.fill("SELECT ${sql}.doubt(" + id + ")"));
 
                 assertThat(rig.get("2").record()).contains("earlier");
                 assertWaits(() -> rig.get("1"));
@@ -254,8 +253,7 @@ class CancelledCommitTest {
         try (Connection connection = rig.database.connectApplication();
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
-            statement.execute("SET TRANSACTION READ ONLY; "
-                    + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL"));
+            statement.execute("SET TRANSACTION READ ONLY; " + EarlierWrapper.BEGIN);
             ResultSet id = statement.executeQuery("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
             return id.next() && id.getBoolean(1);
         }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation.Kind;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.StoreException;
@@ -36,7 +35,7 @@ class CrossDatasetWriteTest {
               RAISE WARNING USING ERRCODE = '%s', SCHEMA = 'other', DETAIL = pg_current_xact_id();
               RETURN NULL;
             END $$;
-            """.formatted(SqlTicket.REACHED, OtherMoves.CODE);
+            """.formatted(OtherMoves.SETTING, OtherMoves.CODE);
 
     @Test
     void itIsAcknowledgedOnlyOnceBothOfThatDatasetsStoresHaveIt() throws SQLException {
@@ -159,9 +158,9 @@ class CrossDatasetWriteTest {
             statement.execute("SELECT switchbacksql_people.begin(NULL)");
             statement.execute("DELETE FROM people WHERE id = " + id);
             ResultSet row = statement.executeQuery(
-                    "SELECT current_setting('" + SqlTicket.REACHED + "'), pg_current_xact_id()::text");
+                    "SELECT current_setting('" + OtherMoves.SETTING + "'), pg_current_xact_id()::text");
             row.next();
-            String waiting = SqlTicket.awaitCarriedStatement(row.getString(1), row.getLong(2));
+            String waiting = "SELECT " + row.getString(1) + ".await_carried(" + row.getLong(2) + ")";
             connection.commit();
             statement.execute(waiting);
         }

@@ -53,8 +53,8 @@ class DirectSqlTest {
     void theWrapperOfAnEarlierReleaseGoesOnWritingAndIsNamedAgainstCutover() throws SQLException {
         try (MoveRig move =
                 new MoveRig(SCHEMA, PEOPLE).refusingDirectSql().start().fill()) {
-            move.old.write("SET application_name = leave; BEGIN; SELECT switchbacksql_" + Fixtures.DATASET
-                    + ".begin(NULL); UPDATE people SET n = 1");
+            move.old.write(
+                    "SET application_name = leave; BEGIN; " + EarlierWrapper.BEGIN + "; UPDATE people SET n = 1");
             move.old.write("COMMIT");
 
             move.awaitFacts(facts ->

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.LoneDump;
 import dev.switchback.protocol.LayoutId;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.postgres.Migrating.Way;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
@@ -52,8 +51,7 @@ class DumpTest {
 
             assertRestores(rig.database);
             Indexed.feed(rig);
-            assertThat(rig.database.texts(
-                            SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")))
+            assertThat(rig.database.texts(EarlierWrapper.BEGIN))
                     .singleElement()
                     .asString()
                     .contains("epochs");

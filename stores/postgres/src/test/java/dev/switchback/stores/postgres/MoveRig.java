@@ -649,17 +649,12 @@ final class MoveRig implements AutoCloseable {
         try (Connection connection = old.connectApplication();
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
-            ResultSet row = statement.executeQuery(
-                    SqlTicket.beginStatement(orders.name()).replace("?", "NULL") + ", pg_current_xact_id()::text");
+            ResultSet row = statement.executeQuery(EarlierWrapper.BEGIN + ", pg_current_xact_id()::text");
             row.next();
             SqlTicket ticket = Json.read(row.getString(1), SqlTicket.class);
             SettleRequest request = new SettleRequest(
-                    orders.name(),
-                    ticket.layout(),
-                    ticket.mark(),
-                    ticket.parts().getFirst(),
-                    row.getLong(2),
-                    false);
+                    orders.name(), ticket.layout(), ticket.parts().getFirst(), row.getLong(2), false);
+
             Database.execute(connection, sql);
             connection.commit();
             long deadline = System.nanoTime() + PATIENCE.toNanos();

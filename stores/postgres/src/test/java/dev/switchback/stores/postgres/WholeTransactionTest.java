@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
@@ -282,9 +281,7 @@ class WholeTransactionTest {
     void anEarlierReleasesWrapperIsTurnedAway() throws SQLException {
         Database next = cutOver("").next.getFirst();
 
-        assertThatThrownBy(() ->
-                        next.write(SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")))
-                .hasFieldOrPropertyWithValue("SQLState", "0A000");
+        assertThatThrownBy(() -> next.write(EarlierWrapper.BEGIN)).hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
 
     @Test

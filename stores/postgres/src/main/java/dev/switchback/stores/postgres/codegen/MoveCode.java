@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.codegen;
 
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Shelf;
@@ -52,9 +51,8 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("writer", keys.names().setting("writer"))
                 .with("writtenLink", keys.names().setting("written_link"))
                 .with("progress", keys.names().setting("progress"))
-                .with("kept", Sql.literal(SqlTicket.KEPT))
                 .with("told", keys.names().setting("told"))
-                .with("reached", Sql.literal(SqlTicket.REACHED))
+                .with("reached", Sql.literal(OtherMoves.SETTING))
                 .with("acting", keys.names().setting("acting"))
                 .with("storingEntry", new Trust(keys.names()).storingEntry())
                 .with("queued", keys.names().setting("queued"))

@@ -18,6 +18,9 @@ import org.postgresql.util.ServerErrorMessage;
 public final class OtherMoves {
     public static final String CODE = "SB202";
 
+    /** A setting that lasts until the commit: the schemas of the other moving datasets that the transaction has written. */
+    public static final String SETTING = "switchback.reached";
+
     private final Set<Reached> reached = new LinkedHashSet<>();
 
     private record Reached(String codeSchema, long transaction) {}

@@ -47,7 +47,8 @@ BEGIN
   PERFORM ${code}.turn_gate();
 END $switchback$;
 
--- The one function that applications call, so it has a schema that lasts and that any role may use.
+-- The functions that applications' sessions call have a schema that lasts, and that any role may use. gate.sql has the port's.
+-- These are for an earlier release's wrapper, which begins each transaction with a call.
 CREATE SCHEMA IF NOT EXISTS ${sql};
 GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
 -- Functions of formats 1 to 3 have it under the name begin. It is renamed, and not dropped, since calls may be under way.

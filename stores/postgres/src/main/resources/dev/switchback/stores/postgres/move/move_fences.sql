@@ -261,6 +261,7 @@ BEGIN
   RETURN _open;
 END $switchback$;
 
+-- For an earlier release's wrapper, which makes the settings in switchback.kept again after a RESET ALL.
 CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _open ${move}.fences[] := ${code}.enter_slices(false, CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM ${move}.fences)
@@ -270,7 +271,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config(${kept}, concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, ${queued}, 'switchback.captured', 'switchback.posts',
+          set_config('switchback.kept', concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, ${queued}, 'switchback.captured', 'switchback.posts',
                                         'switchback.wrapper'), true);
   IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
     RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
