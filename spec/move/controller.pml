@@ -32,12 +32,18 @@ inline commitSuspension(withNew) {
 
 inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
 
-/* The new store is built again, and with it the token that names its run. */
+/* `start`, or the controllers for an old server that may not apply the detach. The new store keeps what it has. */
 inline reattach() {
-  layout = epoch + 1; assign(st[NEW], blank);
-  if :: !BROKEN(REATTACH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
-  lastDetachedAt = (RESTARTS -> detachedAt : 0);
-  detached = 0; detachedAt = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0; served = 0; apart = 0;
+  commitSuspension(0);
+  awaySince = (BROKEN(AWAY_SINCE_START) -> 1 : detachedAt);
+  detached = 0; detachReported = 0; served = 0;
+  if :: !reattachedAt -> reattachedAt = epoch :: else fi
+}
+
+/* `rollback --all` and another `start`. The new store is built again, and with it the token that names its run. */
+inline startAfresh() {
+  layout = epoch + 1; assign(st[NEW], blank); boot[NEW]++; holding = 0;
+  detached = 0; detachReported = 0; left[NEW] = 0; served = 0; apart = 0;
   seeRuns(); commitReadmit(OLD)
 }
 
@@ -52,17 +58,15 @@ inline report() {
   if :: IS(epoch, READMIT) || IS(epoch, GO_ALONE) -> trusted = intent[epoch].runs[OLD] :: else fi;
   if :: IS(epoch, READMIT) && NAMED(OLD, epoch) -> behind[OLD] = 0 :: else fi;
   if :: IS(epoch, READMIT) && NAMED(NEW, epoch) -> behind[NEW] = 0 :: else fi;
-  if :: IS(epoch, READMIT) -> apart = 0 :: else fi
+  if :: IS(epoch, READMIT) -> apart = 0; left[NEW] = 0 :: else fi
 }
 
 /* Once contract is reported the move is over. */
 #define MORE (epoch <= INTENTS && !(contracting && reported))
 #define PAIRED (!detached && !contracting)
 #define RESTARTED(s) (boot[s] != named[s])
-#define MAY_LOSE_NEW (SUSPENDS && PAIRED && (!served || BROKEN(SUSPENDS_SERVED)))
+#define MAY_LOSE_NEW (PAIRED && ((SUSPENDS && (!served || BROKEN(SUSPENDS_SERVED))) || (IS(epoch, SUSPEND) && !reported)))
 #define LOST_DETACH (detachReported && EPOCH(OLD) < detachedAt && !BROKEN(ALONE_ON_ANY_DISK))
-#define PREDATES_EMPTIED(fence) (!detached && (fence) < MIRROR(lastDetachedAt) && !st[NEW].copied)
-#define HELD_FOR_COPY (PREDATES_EMPTIED(st[OLD].fence) && !BROKEN(READMITS_BEFORE_COPY))
 #define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
 
 proctype Controller() {
@@ -73,7 +77,7 @@ proctype Controller() {
   :: d_step { MORE && PAIRED && (reported || BROKEN(HANDOFF_OVERTAKES)) -> commit(HANDOFF, OTHER(authority)) }
   :: d_step { MORE && PAIRED && !reported && authority == NEW -> commitReadmit(OLD) }
 
-  :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) && !HELD_FOR_COPY -> seeRuns(); commitReadmit(authority) }
+  :: d_step { MORE && WAITING && !detached -> seeRuns(); commitReadmit(authority) }
   :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) && !LOST_DETACH ->
               commitAlone(boot[OLD]) }
 
@@ -85,7 +89,8 @@ proctype Controller() {
   /* The operator states, truly, that the old store lost nothing. */
   :: d_step { MORE && DETACH && !contracting && (!detachReported || LOST_DETACH) && boot[OLD] != trusted && !behind[OLD] &&
               (!detached || RESTARTED(OLD)) -> commitAlone(boot[OLD]) }
-  :: d_step { MORE && REATTACH && detached && (detachReported || BROKEN(REATTACH_BEFORE_REPORT)) && !LOST_DETACH -> reattach() }
+  :: d_step { MORE && REATTACH && detached -> reattach() }
+  :: d_step { MORE && AFRESH && detached && detachReported -> startAfresh() }
 
   :: d_step { MORE && CONTRACT && PAIRED && reported && authority == NEW -> contracting = 1; commit(RETIRE, NEW) }
   od

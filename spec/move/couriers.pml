@@ -158,7 +158,7 @@ inline resolve() {
 /* The rounds of every agent and executor, the copy, and reconciling, any number of times. */
 proctype Courier(byte me) {
   do
-  :: d_step { me == 0 && ((CAN_TAKE && !st[OLD].outbox) || (SUSPENDS && EXCUSED)) -> findDue(); answer(due) }
+  :: d_step { me == 0 && ((CAN_TAKE && !st[OLD].outbox) || ((SUSPENDS || REATTACH) && EXCUSED)) -> findDue(); answer(due) }
   :: d_step { me == 0 && holding -> holding = 0 }
   :: d_step { me == 0 && CAN_RESOLVE -> resolve() }
   :: d_step { !MINE.job && CAN_DRAIN -> take(MINE, DRAIN, OLD) }

@@ -156,10 +156,12 @@ inline endAfterReconciling(which, of_epoch) {
 #define NEW_ENDED 2
 #define SERVES_ALONE (st[OLD].alone && (VALID(OLD) || BROKEN(ATTACH_INVALID)))
 
-/* An old store that is alone by a suspension has writes that no copy will bring. */
+/* An old store that is alone by a suspension or a detach has writes that no copy will bring. */
+#define NEVER_DETACHED(e) (!reattachedAt || (e) < reattachedAt || BROKEN(ATTACHES_DETACHED))
+
 inline seeOldAlone(e) {
   if
-  :: SERVES_ALONE && (!st[OLD].reconciling || BROKEN(ATTACHES_SUSPENDED)) && !intent[e].attaching ->
+  :: SERVES_ALONE && (!st[OLD].reconciling || BROKEN(ATTACHES_SUSPENDED)) && NEVER_DETACHED(e) && !intent[e].attaching ->
      intent[e].attaching = SAW_ALONE
   :: else
   fi

@@ -9,44 +9,38 @@
 
 /* So does a detached one, against a disk from before the detach. */
 #define GUARDS_DETACHED(disk) \
-  (detached && disk.fence < MIRROR(detachedAt) && !behind[NEW] && st[NEW].copied && HAS(history[st[NEW].rec], history[st[OLD].rec]))
+  (disk.fence < MIRROR(detachedAt) && !behind[NEW] && st[NEW].copied && HAS(history[st[NEW].rec], history[st[OLD].rec]))
 
 /* The old store is on such a disk, so its data is not the only copy, and a later disk brings its own. */
-#define BRINGS_DETACH(disk) (detached && behind[OLD] && EPOCH(OLD) < detachedAt && disk.fence >= MIRROR(detachedAt))
-
-/* Once that store has been emptied, such a disk does lose writes, and all that is asked is that no client is shown it. */
-#define LOSES_ONLY_COPY(disk) PREDATES_EMPTIED(disk.fence)
+#define BRINGS_DETACH(disk) (behind[OLD] && EPOCH(OLD) < detachedAt && disk.fence >= MIRROR(detachedAt))
 
 #define SAME_DATA(a, b) \
   (a.version == b.version && a.outbox == b.outbox && a.copied == b.copied)
 
-/* A restore always takes back the fence, but spares the data where that is the only copy. A snapshot
- * of a layout that has since been emptied is of no use, and that store is emptied again. */
+/* A restore always takes back the fence, but spares the data where that is the only copy. */
 proctype Restart() {
-  Store snapshot; bit s; byte of_layout;
+  Store snapshot; bit s;
   atomic {
     if :: s = OLD :: s = NEW fi;
     if
-    :: d_step { assign(snapshot, st[s]); of_layout = layout * s }
+    :: d_step { assign(snapshot, st[s]) }
     :: EMPTIES && s == OLD -> snapshot.copied = 1
     fi
   }
   d_step {
     if :: s == NEW -> emptySlot(); snapshot.outbox = 0 :: else fi;
-    if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
     if
-    :: s == OLD && LOSES_ONLY_COPY(snapshot) -> forfeit = 1
-    :: else ->
-       if :: !GUARDS(OTHER(s)) && !(s == OLD && (GUARDS_DETACHED(snapshot) || BRINGS_DETACH(snapshot))) -> assignData(snapshot, st[s]) :: else fi
+    :: !GUARDS(OTHER(s)) && !(s == OLD && (GUARDS_DETACHED(snapshot) || BRINGS_DETACH(snapshot))) -> assignData(snapshot, st[s])
+    :: else
     fi;
     behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
     assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
-    assign(snapshot, blank); s = 0; of_layout = 0
+    assign(snapshot, blank); s = 0
   }
 }
 
 #define KEEPS(s) (!WHOLE(s) || HAS(history[st[s].rec], acked))
-#define SURVIVES (forfeit || HAS(history[st[OLD].rec], acked) || HAS(history[st[NEW].rec], acked))
+#define SURVIVES (HAS(history[st[OLD].rec], acked) || HAS(history[st[NEW].rec], acked))
 
 proctype Invariant() {
   d_step { !(KEEPS(OLD) && KEEPS(NEW) && SURVIVES) -> assert(lost_write) }

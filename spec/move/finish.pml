@@ -74,7 +74,7 @@ proctype Finish() {
        if :: REACHED(epoch, READY) -> openTarget(epoch); seeDecline(epoch); reopenOld(epoch) :: else fi;
        judge()
      }
-#if SUSPENDS
+#if SUSPENDS || REATTACH
   :: d_step {
        !WAITING && IS(epoch, SUSPEND) ->
        suspend(epoch); beginCatchUp(epoch); pass(); resume(epoch); pass(); endAtNew(epoch); endAtOld(epoch);

@@ -94,9 +94,9 @@ byte epoch = 1;
 bit  authority = FIRST;   /* as last committed, or as reported since */
 bit  reported = 1, detached, contracting;
 bit  detachReported;
-byte detachedAt;  /* the epoch of the detach, or 0 */
-byte lastDetachedAt;   /* the same, once the new store has been emptied and attached again */
-bit  served = SUSPENDS && FIRST == NEW;   /* there has been a cutover since the new store was last emptied */
+byte detachedAt;    /* the epoch of the last detach, or 0 */
+byte reattachedAt;  /* the epoch at which a detach first ended, or 0 */
+bit  served = SUSPENDS && FIRST == NEW;   /* there has been a cutover since the last detach */
 byte lastSuspension;
 byte awaySince;   /* the first of the latest unbroken series of suspensions that name no run of the new store */
 byte caughtUp;    /* the last suspension that the old store has ended */
@@ -137,7 +137,6 @@ byte openedOld;             /* those of them that followed a decline */
 bit  behind[2];             /* it lost data, and no readmit has been reported since */
 bit  left[2];               /* the other store has gone on alone */
 
-bit  forfeit;               /* a restore has taken writes whose second copy was emptied */
 bit  apart;                 /* a suspension has been fenced, and the new store has not caught up since */
 
 /* Always false: they put a name in the message of a failed assertion. */

@@ -11,7 +11,8 @@ inline suspend(e) {
   if
   :: MAY_SUSPEND(e) ->
      recordRun(OLD, e); open(OLD, e);
-     st[OLD].alone = 1; st[OLD].outbox = 0; st[OLD].readmit = e; st[OLD].reconciling = 1; apart = 1
+     st[OLD].alone = 1; st[OLD].outbox = 0; st[OLD].readmit = e; st[OLD].reconciling = 1; apart = 1;
+     left[NEW] = 0
   :: else
   fi;
   if :: intent[e].catches && RECONCILING(OLD, e) && EPOCH(OLD) == e -> advance(e, FENCED) :: else fi

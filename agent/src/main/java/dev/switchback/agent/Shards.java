@@ -71,20 +71,22 @@ final class Shards implements AutoCloseable {
             Epoch shapedAt,
             @Nullable StoreSpec target,
             @Nullable LayoutId move,
-            boolean detached) {
+            boolean detached,
+            @Nullable Epoch detachedAt) {
 
         static Shape of(DatasetOrders dataset) {
             MigrationOrders migration = dataset.migration();
             MoveOrders move = migration == null ? null : migration.move();
             return migration == null || move == null
-                    ? new Shape(dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false)
+                    ? new Shape(dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false, null)
                     : new Shape(
                             dataset.store(),
                             dataset.slicing(),
                             dataset.shapedAt(),
                             move.store(),
                             migration.layout().id(),
-                            migration.stage() == MigrationOrders.Stage.DETACHED);
+                            migration.stage() == MigrationOrders.Stage.DETACHED,
+                            move.detachedAt());
         }
     }
 

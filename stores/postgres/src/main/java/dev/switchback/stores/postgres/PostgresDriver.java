@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
@@ -317,7 +318,14 @@ public final class PostgresDriver implements StoreDriver {
                 Move.of(dataset, link, old),
                 link,
                 ending,
-                new Takeover(site, each -> siteOfSide(dataset, each, !old)),
+                new Takeover(
+                        site,
+                        each -> siteOfSide(dataset, each, !old),
+                        Objects.requireNonNullElse(
+                                Objects.requireNonNull(Objects.requireNonNull(dataset.migration())
+                                                .move())
+                                        .detachedAt(),
+                                Epoch.NONE)),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
     }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site one end of the links
  * @param peerOf gives a link's other end
+ * @param detachedAt writes from before this epoch were abandoned at a detach, and must not reach the old store
  */
-public record Takeover(Site site, IntFunction<Site> peerOf) {
+public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
     private static final String TEMPLATES = "move/move_takeover#";
 
     /** A write that was written over while it was undone needs another round. */
@@ -52,7 +54,7 @@ public record Takeover(Site site, IntFunction<Site> peerOf) {
         }
     }
 
-    /** In the new store: returns once the link's outbox is empty, or its fences wait for a readmit. */
+    /** In the new store: returns once the link's outbox is empty, or it waits for a readmit or a catch-up. */
     void settle(int link) {
         int inVain = 0;
         Parcel last = null;
@@ -71,7 +73,8 @@ public record Takeover(Site site, IntFunction<Site> peerOf) {
 
     private boolean hasEntries(int link) {
         try (Session session = site.server().courier()) {
-            return session.isTrue(site.names().scope().render(TEMPLATES + "has_entries"), link, link);
+            return session.isTrue(
+                    site.names().scope().render(TEMPLATES + "has_entries"), link, detachedAt.value(), link);
         }
     }
 

@@ -60,7 +60,12 @@ public final class EndingKeys {
         List<Table.ForeignKey> keys = new ArrayList<>();
         for (TableSpec spec : old.tables()) {
             Table.find(session, spec.name()).ifPresent(table -> {
-                recordKeys.put(table.name(), table.recordKey(spec));
+                // Not by Table.recordKey, which would fail every look while a key's column is renamed.
+                recordKeys.put(
+                        table.name(),
+                        spec.recordKey().stream()
+                                .map(typed -> table.exactColumn(typed).isPresent() ? typed : Table.spelled(typed))
+                                .toList());
                 keys.addAll(table.foreignKeys());
             });
         }

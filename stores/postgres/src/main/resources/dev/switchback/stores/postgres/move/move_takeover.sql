@@ -2,7 +2,8 @@
 -- left there, by the functions that are installed. A name that one of them does not give finds the outer column.
 
 -- name: has_entries
-SELECT EXISTS (SELECT FROM ${move}.outbox WHERE link = ?) AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ?)
+SELECT ((SELECT min(epoch) FROM ${move}.outbox WHERE link = ?) >= ?) IS TRUE
+   AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ?)
 
 -- name: take
 SELECT taken.* FROM (SELECT NULL::text AS steps) absent,
