@@ -21,10 +21,12 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
@@ -46,7 +48,13 @@ class ShardsTest {
     void aLinkThatIsNotYetInstalledIsReachedIfBothOfItsStoresAnswer(boolean newAnswers) {
         StoreDriver driver = fake(
                 StoreDriver.class,
-                Map.of("openSide", values -> side((boolean) values[2] || newAnswers), "mayConnectTo", _ -> true));
+                Map.of(
+                        "openSide",
+                        values -> side((boolean) values[2] || newAnswers),
+                        "openNewSide",
+                        _ -> side(newAnswers),
+                        "mayConnectTo",
+                        _ -> true));
         try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
             shards.obey(new Orders(1, List.of(moving()), List.of()));
 
@@ -78,6 +86,10 @@ class ShardsTest {
                 _ -> fake(Outbox.class, Map.of()),
                 "tombstones",
                 _ -> fake(Tombstones.class, Map.of()),
+                "decisions",
+                _ -> fake(Decisions.class, Map.of()),
+                "seals",
+                _ -> fake(Seals.class, Map.of()),
                 "journal",
                 _ -> fake(Journal.class, Map.of()),
                 "shard",

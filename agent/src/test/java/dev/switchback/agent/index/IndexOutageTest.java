@@ -270,11 +270,15 @@ public class IndexOutageTest {
 
     /** Any other call finds the store down. */
     public static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, values) -> {
-            if (!answers.containsKey(method.getName())) {
-                throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "down", null);
-            }
-            return answers.get(method.getName()).apply(values);
-        }));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (self, method, values) -> {
+                    if (method.getName().equals("equals")) {
+                        return self == values[0];
+                    }
+                    if (!answers.containsKey(method.getName())) {
+                        throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "down", null);
+                    }
+                    return answers.get(method.getName()).apply(values);
+                }));
     }
 }
