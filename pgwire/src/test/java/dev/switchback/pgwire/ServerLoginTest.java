@@ -27,11 +27,6 @@ import org.junit.jupiter.api.Timeout;
 /** Against a server that says what the test wants. */
 @Timeout(60)
 class ServerLoginTest {
-    private static final Consumer<ByteBuf> ADMISSION = out -> {
-        Backend.accepted(out, 7);
-        Backend.ready(out, Backend.IDLE);
-    };
-
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private Future<ServerLogin.Established> login;
     private Socket server;
@@ -63,6 +58,13 @@ class ServerLoginTest {
         say(out -> Backend.authentication(out, step, data.getBytes(ISO_8859_1)));
     }
 
+    private void admit() throws IOException {
+        say(out -> {
+            Backend.accepted(out, 7);
+            Backend.ready(out, Backend.IDLE);
+        });
+    }
+
     @AfterEach
     void stop() throws IOException {
         server.close();
@@ -72,7 +74,7 @@ class ServerLoginTest {
     @Test
     void aServerThatAsksForNoPasswordIsRefused() throws IOException {
         connect(null, false);
-        say(ADMISSION);
+        admit();
 
         assertThat(login.awaitUninterruptibly().cause()).hasMessageContaining("did not check the password");
     }
@@ -85,7 +87,7 @@ class ServerLoginTest {
         ask(Backend.SASL_CONTINUE, first.substring(first.indexOf(",r=") + 1) + "more,s=c2FsdA==,i=4096");
         hear(1);
         ask(Backend.SASL_FINAL, "v=" + "A".repeat(43) + "=");
-        say(ADMISSION);
+        admit();
 
         assertThat(login.awaitUninterruptibly().cause()).hasMessageContaining("did not check the password");
     }
@@ -97,7 +99,7 @@ class ServerLoginTest {
 
         // SELECT 'md5' || md5(md5('secret' || 'app') || 'salt')
         assertThat(hear(1)).isEqualTo("md57f097e06031b34893c20e25a0e68242c\0");
-        say(ADMISSION);
+        admit();
         assertThat(login.syncUninterruptibly().getNow().cancelKey()).isEqualTo(7);
     }
 

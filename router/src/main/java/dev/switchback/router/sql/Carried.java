@@ -7,16 +7,21 @@ import dev.switchback.protocol.sql.SqlLexer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a session takes to its next server. It is read back as it changes, because the present one may die unasked. */
 final class Carried {
+    static final Duration READ_INTERVAL = Duration.ofMillis(100);
+
+    private static final int READS_AT_ONCE = 10;
     private static final String READ_STATE = resource("session_state.sql");
     private static final String READ_ROUTINES = resource("session_routines.sql");
     private static final String MAKE_SETTING = resource("make_setting.sql");
@@ -31,6 +36,7 @@ final class Carried {
     private long changes;
     private long changesAskedAbout;
     private long changesRead;
+    private long nextReadNanos = System.nanoTime() - READS_AT_ONCE * READ_INTERVAL.toNanos();
     /** Whether functions may have run since {@link #readAll}. */
     private boolean hasRun;
 
@@ -71,14 +77,26 @@ final class Carried {
         changes += changedSession ? 1 : 0;
     }
 
-    /** Between transactions. The next may be sent behind it. */
-    void readIfChanged(Upstream server) {
-        if (changesAskedAbout < changes) {
-            read(server, () -> {});
-        }
+    boolean hasUnreadChange() {
+        return changesAskedAbout < changes;
     }
 
-    private void read(Upstream server, Runnable then) {
+    /**
+     * Between transactions, and the next may be sent behind it. A read costs the server a millisecond or two, so a session
+     * that makes a setting for every request is read only so often. Says whether it was.
+     */
+    boolean readUnlessTooSoon(Upstream server) {
+        long now = System.nanoTime();
+        if (nextReadNanos - now > 0) {
+            return false;
+        }
+        nextReadNanos =
+                Math.max(nextReadNanos - now, -READS_AT_ONCE * READ_INTERVAL.toNanos()) + now + READ_INTERVAL.toNanos();
+        read(server, _ -> {});
+        return true;
+    }
+
+    private void read(Upstream server, Consumer<Boolean> then) {
         long asOf = changes;
         changesAskedAbout = asOf;
         Answer state = server.run(READ_STATE, String.join("\n", clues.settings()));
@@ -87,7 +105,7 @@ final class Carried {
                 keep(state.textRows());
                 changesRead = asOf;
             }
-            then.run();
+            then.accept(state.succeeded());
         });
     }
 
@@ -97,28 +115,30 @@ final class Carried {
             then.run();
             return;
         }
-        readRoutines(server, _ -> {
-            changes++;
-            read(server, () -> {
-                hasRun = false;
-                then.run();
-            });
-        });
+        readRoutines(
+                server,
+                routines -> read(server, wasRead -> {
+                    hasRun = !wasRead || routines == Routines.UNKNOWN;
+                    then.run();
+                }));
     }
 
-    private interface RoutinesRead {
-        void accept(boolean mayHaveChangedSession);
+    /** What the functions that the session may have run can do to it. */
+    private enum Routines {
+        HARMLESS,
+        MAY_CHANGE_IT,
+        UNKNOWN
     }
 
-    private void readRoutines(Upstream server, RoutinesRead then) {
+    private void readRoutines(Upstream server, Consumer<Routines> then) {
         Answer bodies =
                 server.run(READ_ROUTINES, String.join("\n", clues.calls()), String.valueOf(clues.mayHaveCalledAny()));
         server.whenQuiet(() -> {
-            boolean changed = !bodies.succeeded();
+            boolean changed = false;
             for (List<@Nullable String> row : bodies.textRows()) {
                 changed |= clues.scanBody(String.valueOf(row.getFirst()));
             }
-            then.accept(changed);
+            then.accept(!bodies.succeeded() ? Routines.UNKNOWN : changed ? Routines.MAY_CHANGE_IT : Routines.HARMLESS);
         });
     }
 
@@ -173,8 +193,8 @@ final class Carried {
             then.accept(Errors.cannotFollow(held));
         } else if (hasRun) {
             // Only the next server's functions can tell what the last one's may have done.
-            readRoutines(next, changed -> {
-                anchor = changed ? "what one of its functions may have set or taken" : null;
+            readRoutines(next, routines -> {
+                anchor = routines == Routines.HARMLESS ? null : "what one of its functions may have set or taken";
                 hasRun = false;
                 restore(next, then);
             });

@@ -9,7 +9,6 @@ import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
-import io.netty.buffer.ByteBuf;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ final class Conversation implements Transactions.Host {
     private final TypeNumbers types;
     private final SqlMetrics metrics;
     private final Transactions transactions;
+    private final StandIn standIn;
     private final BooleanSupplier clientHasRoom;
     private final Consumer<@Nullable Diagnostic> close;
 
@@ -47,6 +47,7 @@ final class Conversation implements Transactions.Host {
         this.types = parts.types();
         this.metrics = parts.metrics();
         this.transactions = new Transactions(loop, parts, this);
+        this.standIn = new StandIn(transactions, prepared, replies);
         this.clientHasRoom = clientHasRoom;
         this.close = close;
     }
@@ -238,7 +239,7 @@ final class Conversation implements Transactions.Host {
         Transaction open = transactions.current();
         Entry entry = open == null ? seat.entry() : open.entry;
         if (message.type() == Frontend.CLOSE && open == null) {
-            closeUnopened(message, statement, server);
+            standIn.close(message, statement, server);
         } else if (!worksInFailedBlock
                 && (transactions.block().hasFailed() || (isOurs && server != null && server.hasFailed()))) {
             accept(message, false);
@@ -248,7 +249,7 @@ final class Conversation implements Transactions.Host {
             prepared.note(message, statement, false);
         } else if (isOurs) {
             accept(message, false);
-            standIn(message, statement);
+            standIn.answer(message, statement);
         } else if (server == null || entry == null) {
             inbox.giveBack(message);
             findStore();
@@ -285,54 +286,6 @@ final class Conversation implements Transactions.Host {
                     transactions.refuse(why);
                     resume();
                 });
-    }
-
-    /** A Close needs no transaction, and no store that is open. */
-    private void closeUnopened(Message message, Statement statement, @Nullable Upstream server) {
-        ByteBuf body = message.body();
-        if (server != null && Wire.readType(body) == Frontend.STATEMENT) {
-            server.closeStatement(Wire.readText(body));
-        }
-        prepared.note(message, statement, false);
-        answerEmpty(Backend.CLOSE_COMPLETE);
-    }
-
-    /** Answers for a statement that no server is given. */
-    private void standIn(Message message, Statement statement) {
-        Runnable undo = prepared.note(message, statement, false);
-        switch (message.type()) {
-            case Frontend.PARSE -> inTurn(() -> answerEmpty(Backend.PARSE_COMPLETE), undo);
-            case Frontend.BIND -> inTurn(() -> answerEmpty(Backend.BIND_COMPLETE), undo);
-            case Frontend.DESCRIBE -> inTurn(() -> describeNothing(message), undo);
-            default -> {
-                switch (statement.kind()) {
-                    case BEGIN -> transactions.begin(statement);
-                    case COMMIT, ROLLBACK -> transactions.end(statement.kind() == Kind.COMMIT);
-                    case DEALLOCATE -> inTurn(() -> replies.complete("DEALLOCATE"), undo);
-                    default -> transactions.refuse(Errors.UNSUPPORTED_ENDING);
-                }
-            }
-        }
-    }
-
-    private void inTurn(Runnable answer, @Nullable Runnable undo) {
-        Transaction transaction = transactions.current();
-        if (transaction != null) {
-            transaction.server.inTurn(answer, undo);
-        } else {
-            answer.run();
-        }
-    }
-
-    private void describeNothing(Message describe) {
-        if (Wire.readType(describe.body()) == Frontend.STATEMENT) {
-            replies.add(Backend.PARAMETER_DESCRIPTION, Backend::noParameters);
-        }
-        answerEmpty(Backend.NO_DATA);
-    }
-
-    private void answerEmpty(char type) {
-        replies.add(type, out -> Wire.writeEmpty(out, type));
     }
 
     private void sent(Message message, Statement statement, Transaction transaction) {
@@ -426,9 +379,6 @@ final class Conversation implements Transactions.Host {
         midRequest = midResult = eager = hasNotice = false;
         if (!transactions.block().isOpen()) {
             prepared.noteNoTransaction();
-        }
-        if (server != null && transactions.current() == null) {
-            carried.readIfChanged(server);
         }
         resume();
     }

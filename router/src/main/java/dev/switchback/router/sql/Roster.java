@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Roster {
     int NUMBER_BITS = 24;
 
-    /** @throws SqlRefusal if this router may take no session, as when it has been retired */
+    /** Throws a {@link SqlRefusal} if this router may take no session, as when it has been retired. */
     void requireServing();
 
     /** Of {@link #NUMBER_BITS}. Two routers may have the same. */

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's server connection, and its change to another: the handoff, as one session lives it. */
 final class Seat implements Upstream.Listener, StoreSearch.Host {
-    /** For the server that is being left, which may hang. */
-    private static final Duration LAST_READ_PATIENCE = Duration.ofSeconds(1);
+    // For the server that is being left, which may hang. One that the routes have given up most likely does.
+    private static final Duration LAST_READ_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration ABANDONED_PATIENCE = Duration.ofMillis(500);
 
     interface Host extends Upstream.Listener {
         /** The next statements go to a connection that has none of the earlier ones. */
@@ -43,6 +44,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     private @Nullable Dismissal dismissal;
     private @Nullable Future<?> lastRead;
     private boolean hasReadLast;
+    private boolean isRestoring;
     private boolean doubted;
 
     Seat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
@@ -122,7 +124,8 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         if (server == null || hasReadLast || lastRead != null) {
             return;
         }
-        Future<?> timer = loop.after(LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
+        Future<?> timer = loop.after(
+                isAbandoned() ? ABANDONED_PATIENCE : LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
         lastRead = timer;
         carried.readAll(server, () -> {
             timer.cancel(false);
@@ -135,21 +138,21 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     @Override
     public void found(Found found) {
         search = null;
-        if (found.server() == server()) {
-            settleIn(found);
-            return;
-        }
         arriving = found;
-        if (present == null || hasReadLast) {
-            arrive();
-        } else {
+        if (found.server() != server()) {
             mayLeave();
         }
+        arrive();
     }
 
+    /** The last read has two steps, and nothing of the client's may come between them. */
     private void arrive() {
         Found next = arriving;
-        if (next == null) {
+        if (next == null || lastRead != null || isRestoring) {
+            return;
+        }
+        if (next.server() == server()) {
+            settleIn(next);
             return;
         }
         if (present != null) {
@@ -161,9 +164,9 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
             return;
         }
         dismissal = null;
+        isRestoring = true;
         carried.restore(next.server(), failure -> {
             if (failure == null) {
-                arriving = null;
                 host.changedServer();
                 settleIn(next);
             } else {
@@ -178,6 +181,8 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     }
 
     private void settleIn(Found found) {
+        arriving = null;
+        isRestoring = false;
         present = found;
         entry = found.entry();
         types.arrive(found.store());
@@ -213,11 +218,16 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         if (search != null) {
             search.lost(server);
         }
-        if (arriving != null && arriving.server() == server) {
+        boolean wasNext = arriving != null && arriving.server() == server;
+        if (wasNext) {
             arriving = null;
-            search(false);
-        } else if (present != null && present.server() == server) {
+            isRestoring = false;
+        }
+        if (present != null && present.server() == server) {
             lostPresent(present, loss);
+        }
+        if (wasNext) {
+            search(false);
         }
     }
 

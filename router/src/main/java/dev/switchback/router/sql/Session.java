@@ -51,6 +51,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     private final long cancelKey;
 
     private volatile boolean loggedIn;
+    private boolean readsLater;
     private boolean following;
     private boolean stopping;
     private boolean closed;
@@ -116,8 +117,8 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
             close(null);
         } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) {
             close(Errors.STOPPING);
-        } else if (isIdle() && seat.server() == null && !seat.isSearching()) {
-            endIfAnchored();
+        } else if (!closed && isIdle() && !seat.isSearching()) {
+            keepStateKnown();
         }
         if (closed) {
             return;
@@ -137,11 +138,15 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
                 + (server == null ? 0 : server.heldBytes()));
     }
 
-    /** At once, since a listener or a lock's holder would not otherwise learn that its server is gone. */
-    private void endIfAnchored() {
+    private void keepStateKnown() {
+        Upstream server = seat.server();
         String anchor = carried.anchorUnasked();
-        if (anchor != null) {
+        if (server == null && anchor != null) {
+            // A listener or a lock's holder would not otherwise learn that its server is gone.
             close(Errors.cannotFollow(anchor));
+        } else if (server != null && carried.hasUnreadChange() && !readsLater && !carried.readUnlessTooSoon(server)) {
+            readsLater = true;
+            var _ = loop.after(Carried.READ_INTERVAL, () -> readsLater = false);
         }
     }
 
@@ -172,34 +177,41 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     /** From any thread. */
     void routesChanged() {
         loop.soon(() -> {
-            if (closed) {
-                return;
-            }
             seat.routesChanged();
-            Upstream server = seat.server();
-            if (server != null && !isIdle() && !seat.isSearching() && seat.isAbandoned()) {
-                // A store that hangs closes no socket.
-                server.cut(Upstream.Loss.SILENT);
-            }
-            followSoon();
+            follow(false);
         });
     }
 
     /** An idle session meets no gate, so a listener would go deaf, and the server might die with state unread. */
-    private void followSoon() {
-        if (following || closed || !seat.isAstray()) {
+    private void follow(boolean mayMoveNow) {
+        Upstream server = seat.server();
+        if (closed || server == null || !seat.isAstray()) {
             return;
         }
-        following = true;
-        long within = FOLLOW_WITHIN.toNanos();
-        var _ = loop.after(Duration.ofNanos(ThreadLocalRandom.current().nextLong(within / 4, within)), () -> {
-            following = false;
-            if (!closed && isIdle() && !seat.isSearching() && seat.isAstray()) {
+        if (seat.isSearching()) {
+            followLater();
+        } else if (!isIdle() && seat.isAbandoned()) {
+            // A store that hangs closes no socket.
+            server.cut(Upstream.Loss.SILENT);
+        } else {
+            seat.forgetEntry(false);
+            if (isIdle() && mayMoveNow) {
                 conversation.pause();
                 seat.find(false, conversation::resume, _ -> conversation.resume());
             }
-            followSoon();
-        });
+            followLater();
+        }
+    }
+
+    private void followLater() {
+        if (!following) {
+            following = true;
+            long within = FOLLOW_WITHIN.toNanos();
+            var _ = loop.after(Duration.ofNanos(ThreadLocalRandom.current().nextLong(within / 4, within)), () -> {
+                following = false;
+                follow(true);
+            });
+        }
     }
 
     /** From any thread. A commit is past cancelling once the client's own statements have been answered. */

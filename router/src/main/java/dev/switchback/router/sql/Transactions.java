@@ -362,7 +362,8 @@ final class Transactions {
         // Any other error is the server's verdict on this session, as for being idle too long.
         boolean mayGoOn = said == null || said.is(SqlState.ADMIN_SHUTDOWN);
         Stage stage = open == null ? Stage.ENDED : open.stage;
-        if (stage == Stage.COMMITTING && loss.inClientsStatement()) {
+        boolean isHarmless = open != null && !open.hasRun && (stage == Stage.BARE || stage == Stage.COMMITTING);
+        if (isHarmless || (stage == Stage.COMMITTING && loss.inClientsStatement())) {
             stage = Stage.OPEN;
         }
         if (stage == Stage.OPEN) {

@@ -199,6 +199,31 @@ class HandoffTest extends PortFixture {
     }
 
     @Test
+    void aSettingThatChangesFasterThanItIsReadStillFollows() {
+        try (RawClient client = client()) {
+            for (int count = 0; count <= 300; count++) {
+                client.ask("SET app.who = " + count);
+            }
+            handOff("NEW");
+
+            assertThat(client.ask("SHOW app.who")).contains("D:300");
+        }
+    }
+
+    @Test
+    void aRequestThatComesJustAfterADetachIsNotSentToTheAbandonedStore() {
+        try (RawClient client = client();
+                RawClient witness = client()) {
+            String before = client.ask("SELECT pg_backend_pid()");
+            witness.ask("BEGIN; SELECT 1");
+            router.detachTo(otherHost());
+            witness.read();
+
+            assertThat(client.ask("SELECT pg_backend_pid()")).startsWith("T D:").isNotEqualTo(before);
+        }
+    }
+
+    @Test
     void aDetachCutsABlockThatHasSeenSomething() {
         try (RawClient client = client()) {
             client.ask("BEGIN; SELECT 1");
