@@ -80,7 +80,7 @@ One wrong guess cost a hang: a sequence with a negative `MINVALUE` starts there,
 ## Taking over
 An earlier release may leave committed writes in the new store's outbox. We could have kept an undoing for them. Instead both stores keep that release's functions until the outbox is empty,
 and the agent calls its `take`, `land`, `undo` and `clear`. The new store's are replaced under its fence lock, and the old store's after those of all its new shards. `TakeoverIT` has a
-refused and two accepted writes in flight on two links. A disk that is restored with a refused write in its outbox has no undoing left, and needs `rollback --detach`.
+refused and two accepted writes in flight, on one link. A disk that is restored with a refused write in its outbox has no undoing left, and needs `rollback --detach`.
 
 ## What it costs
 - A lost commit fails the server's open writers with `40001`, and its notifications are lost.

@@ -1,13 +1,11 @@
 package dev.switchback.lab.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.job.Operator;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,7 +24,6 @@ class TakeoverIT extends MoveScenario {
         return true;
     }
 
-    /** Two links, so that one's agent must not upgrade the new store from under the other. */
     @Override
     FleetSpec fleetSpec() {
         return new FleetSpec(1, 2, 2, Map.of(Side.NEW.store, 1));
@@ -34,8 +31,8 @@ class TakeoverIT extends MoveScenario {
 
     @Test
     void eachIsSettledAsThatReleaseWouldHave() {
-        List<Long> ids = LongStream.range(ANN, ANN + 4).boxed().toList();
-        ids.forEach(id -> records.put(id, employee(history(1))).expect(201));
+        LongStream.range(ANN, ANN + 4)
+                .forEach(id -> records.put(id, employee(history(1))).expect(201));
         startWithAuthority(Side.NEW);
         cluster.fleet().processes().stream()
                 .filter(process -> !process.role().equals("postgres"))
@@ -56,16 +53,11 @@ class TakeoverIT extends MoveScenario {
         operator.use(Operator.Program.THIS_BUILD);
 
         putUntilAcknowledged(ANN + 3, 3);
-        List<String> expected = List.of("1", "2", "2", "3");
-        assertThat(ids.stream().map(id -> payIn(Side.NEW, id).getFirst())).isEqualTo(expected);
-        assertThat(ids.stream().map(this::payInTheOldStore)).isEqualTo(expected);
+        expectPayInBothStores(ANN, "1");
+        expectPayInBothStores(ANN + 1, "2");
+        expectPayInBothStores(ANN + 2, "2");
+        expectPayInBothStores(ANN + 3, "3");
         assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("0A000");
-    }
-
-    private String payInTheOldStore(long id) {
-        try (SqlSession shard = new SqlSession(cluster.shards(), (int) (id % 2))) {
-            return shard.text(selectPay(id));
-        }
     }
 
     private static String wrappedWrite(long id, int gross) {

@@ -127,6 +127,25 @@ class AmendTest {
     }
 
     @Test
+    void aValueThatTheOldStoreRefusesIsSavedAndHoldsUpNoRollback() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            Database next = rig.next.getFirst();
+            next.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("INSERT INTO boxes (id, colour) SELECT generate_series(6, 35), 'red'"));
+            rig.old.alter("""
+                    CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE check_violation; END';
+                    CREATE TRIGGER refuse BEFORE UPDATE ON %s.versions FOR EACH ROW WHEN (NEW.k1 = 30) EXECUTE FUNCTION refuse()""".formatted(Names.of(Fixtures.DATASET).state()));
+
+            rig.inspectAmendment().beginAmending().rollBack();
+
+            assertThat(rig.old.texts("SELECT count(colour) FROM boxes")).containsExactly("29");
+            assertThat(next.texts("SELECT label FROM %s.repairs WHERE rows::text ~ 'red'"
+                            .formatted(Names.of(Fixtures.DATASET).state())))
+                    .containsExactly("30");
+        }
+    }
+
+    @Test
     void anAuthorityThatAReadmitHasYetToOpenKeepsTheValuesThatItOwes() throws SQLException {
         try (MoveRig rig = moving()) {
             Scope names = Names.of(Fixtures.DATASET).scope();

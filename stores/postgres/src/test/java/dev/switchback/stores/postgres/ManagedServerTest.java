@@ -98,7 +98,9 @@ class ManagedServerTest {
                     Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"body\": \"" + i + "\"}"));
                 }
                 rig.cutOver();
-                Rig.served(rig.wrapped("UPDATE notes SET body = 'wrapped' WHERE id = 2"));
+                Rig.served(
+                        rig.wrapped(
+                                "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE notes SET body = 'wrapped' WHERE id = 2"));
                 Database next = rig.next.getFirst();
                 assertThat(next.texts("SELECT indisvalid FROM pg_index WHERE indexrelid = 'notes_by_body'::regclass"))
                         .containsExactly("t");

@@ -337,6 +337,21 @@ class MoveTest {
     }
 
     @Test
+    void aRepairThatTheOldStoreRefusesStaysADifferenceAndHoldsUpNoOther() throws SQLException {
+        Database next = adopt(STAYING_KEY).start().fill().cutOver().next.getFirst();
+        next.alter("""
+                ALTER TABLE boxes DISABLE TRIGGER USER;
+                UPDATE boxes SET note = CASE id WHEN 2 THEN 'unknown' ELSE 'known' END WHERE id <= 3""");
+        rig.awaitFault("verdict_void").verify();
+
+        assertThat(rig.repair(MigrationOrders.RepairSource.AUTHORITY).faultyKeys("differences"))
+                .containsExactly("2");
+
+        assertThat(rig.old.texts("SELECT id FROM boxes WHERE note = 'known' ORDER BY 1"))
+                .containsExactly("1", "3");
+    }
+
+    @Test
     void awkwardTextsAreCopiedExactlyAndAnyChangeToThemIsFound() throws SQLException {
         adopt("""
                 UPDATE boxes SET label = NULL, note = '' WHERE id = 1;

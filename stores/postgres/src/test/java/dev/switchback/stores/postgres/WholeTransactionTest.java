@@ -266,6 +266,25 @@ class WholeTransactionTest {
     }
 
     @Test
+    void aLostCommitThatTheNewStoreCannotTakeBackHandsItsSlicesToTheOldOne() throws SQLException {
+        Database next = cutOver("").next.getFirst();
+        next.alter("""
+                CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS
+                  'BEGIN IF session_user <> ''application'' THEN RAISE check_violation; END IF; RETURN NEW; END';
+                CREATE TRIGGER refuse BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION refuse()""");
+        try (HeldSession session =
+                rig.begin("UPDATE accounts SET balance = 7 WHERE id = 1").seal()) {
+            session.land();
+        }
+
+        rig.readmit().awaitFault("misfits");
+
+        rig.awaitUntil(() ->
+                rig.side(true).fences().read().orElseThrow().fences().getFirst().authority());
+        assertThat(rig.old.texts("SELECT balance FROM accounts WHERE id = 1")).containsExactly("7");
+    }
+
+    @Test
     void aTransactionThatResetsItsSettingsLosesNoStep() throws SQLException {
         cutOver(HISTORY);
 

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -136,9 +137,21 @@ record PostgresRanges(Site site, int link, Ending ending) implements Ranges {
         calls().run("save_rows(?::text[])", Parcels.parts(keys));
     }
 
+    /** A record that the old store refuses, or that is too large, stays a difference. */
     @Override
     public void resend(Collection<List<String>> keys) {
-        calls().write(ending, "resend(?::text[])", Parcels.parts(keys));
+        try {
+            calls().write(ending, "resend(?::text[])", Parcels.parts(keys));
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            if (keys.size() > 1) {
+                List<List<String>> all = List.copyOf(keys);
+                resend(all.subList(0, all.size() / 2));
+                resend(all.subList(all.size() / 2, all.size()));
+            }
+        }
     }
 
     @Override

@@ -211,7 +211,7 @@ public record PostgresSide(
 
     @Override
     public boolean carryValues(DatasetOrders orders) {
-        return new OwedValues(site).carrySome(orders, move.isOld(), ending);
+        return new OwedValues(site).carrySome(orders, move.isOld(), link, ending);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
@@ -10,6 +11,8 @@ import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Carries the values that an amendment's swap left for later, or that came with a partition, in short transactions that hold up only their own records' writers. */
 public record OwedValues(Site site) {
@@ -35,32 +38,54 @@ public record OwedValues(Site site) {
 
     /** One chunk, within one database. False if none are left, or if they must wait. */
     public boolean carrySome() {
-        return carrySome(new long[0], Ending.BY_ITSELF) || carryArrivals();
+        return carrySome(RECORDS_AT_ONCE, new long[0], Ending.BY_ITSELF) || carryArrivals();
     }
 
-    /** The same in one of a move's stores. */
-    public boolean carrySome(DatasetOrders orders, boolean isOld, Ending ending) {
-        return carrySome(
-                orders.shards().stream()
-                        .flatMap(link -> link.routes().stream())
-                        .mapToLong(route ->
-                                route.authority().equals(orders.layout().id()) == isOld
-                                        ? 0
-                                        : route.epoch().value())
-                        .toArray(),
-                ending);
+    /** The same in one end of a move's link. */
+    public boolean carrySome(DatasetOrders orders, boolean isOld, int link, Ending ending) {
+        long[] mirrorAt = orders.shards().stream()
+                .flatMap(each -> each.routes().stream())
+                .mapToLong(route -> route.authority().equals(orders.layout().id()) == isOld
+                        ? 0
+                        : route.epoch().value())
+                .toArray();
+        return pastRefusals(link, most -> carrySome(most, mirrorAt, ending));
     }
 
     /** Sends all that a link's new store owes of the records that it serves. The old store does that as it closes. */
     public void sendAll(int link, Ending ending) {
-        String send = site.names().scope().fill("SELECT ${code}.send_owed(?, ?)");
         boolean more;
         do {
-            try (Session session = site.server().foreground()) {
-                more = Stamp.read(session, site.names()).valuesOwed()
-                        && ending.of(session, () -> session.isTrue(send, link, RECORDS_AT_ONCE));
-            }
+            more = pastRefusals(link, most -> sendSome(link, most, ending));
         } while (more);
+    }
+
+    private boolean sendSome(int link, int most, Ending ending) {
+        String send = site.names().scope().fill("SELECT ${code}.send_owed(?, ?)");
+        try (Session session = site.server().foreground()) {
+            return Stamp.read(session, site.names()).valuesOwed()
+                    && ending.of(session, () -> session.isTrue(send, link, most));
+        }
+    }
+
+    /**
+     * A value that the old store refuses must hold up neither the others nor a rollback. It is saved as a repair's rows are, and
+     * verification names its record.
+     */
+    private boolean pastRefusals(int link, IntPredicate sendFirst) {
+        for (int most : List.of(RECORDS_AT_ONCE, RECORDS_AT_ONCE / 10, 1)) {
+            try {
+                return sendFirst.test(most);
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.REJECTED) {
+                    throw e;
+                }
+            }
+        }
+        try (Session session = site.server().background()) {
+            session.texts(site.names().scope().render("shard/owed#give_up_first"), link);
+            return true;
+        }
     }
 
     private boolean carryArrivals() {
@@ -69,7 +94,7 @@ public record OwedValues(Site site) {
         }
     }
 
-    private boolean carrySome(long[] mirrorAt, Ending ending) {
+    private boolean carrySome(int most, long[] mirrorAt, Ending ending) {
         try (Session session = site.server().background()) {
             Stamp stamp = Stamp.read(session, site.names());
             if (!stamp.valuesOwed()) {
@@ -80,7 +105,7 @@ public record OwedValues(Site site) {
                             () -> session.query(
                                     site.names().scope().render("shard/owed#carry_owed"),
                                     row -> row.getInt(1),
-                                    RECORDS_AT_ONCE,
+                                    most,
                                     mirrorAt))
                     .getFirst();
             if (carried < 0) {

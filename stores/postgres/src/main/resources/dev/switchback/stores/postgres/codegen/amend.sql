@@ -119,7 +119,8 @@ END $switchback$;
 SELECT ${code}.carry(${inOld}, ${inNew});
 
 -- name: carry_in_a_move
--- The values travel as a write does, so no handoff can overtake them. A mirror's own may be written over, so they are saved.
+-- The values travel as a write does, so no handoff can overtake them. A mirror's own may be written over, so they are
+-- saved.
 CREATE FUNCTION ${code}.carry(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${carrierLock}), pg_advisory_xact_lock_shared(${fenceLock});
@@ -129,7 +130,8 @@ END $switchback$;
 
 -- name: owe
 -- The new store must seal what it sends, which it cannot do while the stores are at different amendments.
-INSERT INTO ${oldCode}.owed SELECT (key).* FROM (SELECT unnest(${keys}) AS key) found ORDER BY key ON CONFLICT DO NOTHING;
+INSERT INTO ${oldCode}.owed SELECT (key).*
+  FROM (SELECT unnest(${keys}) AS key) found ORDER BY key ON CONFLICT DO NOTHING;
 
 -- name: widen_misfits
 -- A misfit is kept as its record's text, which goes by position.

@@ -1,10 +1,11 @@
--- The old store as the commit point of the new one's transactions: it lands each whole, or not at all, and remembers which.
+-- The old store as the commit point of the new one's transactions: it lands each whole, or not at all, and remembers
+-- which.
 
 -- name: functions
 CREATE TYPE ${code}.refusal AS (state text, reason text);
 
--- Stores all of the items with their versions, which must be the higher ones, or says why it never will. Only one record
--- may come with _cascades = 'always'.
+-- Stores all of the items with their versions, which must be the higher ones, or says why it never will. Only one
+-- record may come with _cascades = 'always'.
 CREATE FUNCTION ${code}.store_whole(_link integer, _items ${code}.item[], _cascades text, _steps ${code}.step[])
 RETURNS ${code}.refusal LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -46,8 +47,8 @@ BEGIN
   RETURN _refusal;
 END $switchback$;
 
--- The commit point. A parcel is sent only once, so any error is a final no. No transaction in the new store sees another's write
--- before that has landed, so parcels need no order, and each lands beside the others.
+-- The commit point. A parcel is sent only once, so any error is a final no. No transaction in the new store sees
+-- another's write before that has landed, so parcels need no order, and each lands beside the others.
 CREATE FUNCTION ${code}.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS ${code}.refusal
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
 DECLARE
@@ -61,12 +62,14 @@ BEGIN
   IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step < 0) END) THEN
     IF EXISTS (SELECT FROM ${code}.triggered_tables()) THEN
       RETURN ROW('54000', format(
-        'a trigger that stays in the old store must see each statement, and until contract one transaction''s may write %s'
-        ' in all, counting 2 kB for each; split it up', pg_size_pretty(${stepBytes}::bigint)))::${code}.refusal;
+        'a trigger that stays in the old store must see each statement, and until contract one'
+        ' transaction''s may write %s in all, counting 2 kB for each; split it up',
+        pg_size_pretty(${stepBytes}::bigint)))::${code}.refusal;
     END IF;
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
-  _refusal := ${code}.store_whole(_link, _items, CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
+  _refusal := ${code}.store_whole(_link, _items,
+                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
   END IF;
@@ -112,10 +115,11 @@ BEGIN
   RETURN ${code}.pack(_link, _keys, NULL);
 END $switchback$;
 
--- Each mark follows a drain, so the new store has finished with every yes that it has passed. A no is kept until the move ends,
--- since its parcel may still come.
+-- Each mark follows a drain, so the new store has finished with every yes that it has passed. A no is kept until the
+-- move ends, since its parcel may still come.
 CREATE FUNCTION ${code}.trim_decisions(_link integer, _marked bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   DELETE FROM ${move}.decisions
-  WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.decisions WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.decisions
+    WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
 END $switchback$;

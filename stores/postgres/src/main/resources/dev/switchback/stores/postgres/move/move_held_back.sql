@@ -61,7 +61,8 @@ END $switchback$;
 CREATE FUNCTION ${code}.store_held_back(_link integer, _all boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _items ${code}.item[] := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, ${code}.record_of(record), 1, false)::${code}.item
+  _items ${code}.item[] := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, ${code}.record_of(record), 1,
+    false)::${code}.item
                                  FROM ${code}.held_back WHERE clash OR _all);
 BEGIN
   IF NOT ${code}.store_as_one(_link, _items, EXISTS (SELECT FROM ${code}.held_back WHERE clash)) THEN
@@ -90,7 +91,8 @@ BEGIN
   WHERE (${keyOfK}) IN (SELECT (i.key).* FROM unnest(_items) i)
      OR NOT EXISTS (SELECT FROM ${move}.links l JOIN ${code}.valid_fences f USING (link)
                     WHERE f.slice = ${sliceOfK} AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
-     OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
+     OR EXISTS (SELECT FROM ${state}.versions t
+       WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
   SELECT count(*) < ${unitRecords} AND coalesce(sum(octet_length(record)), 0) < ${unitBytes} INTO _has_room FROM ${code}.held_back;
   WITH kept AS (
     INSERT INTO ${code}.held_back

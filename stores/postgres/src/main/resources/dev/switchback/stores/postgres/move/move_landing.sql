@@ -1,18 +1,21 @@
--- What the mirror does with a parcel from the other store: it stores the records, or keeps them as misfits, or says why a readmit must wait.
+-- What the mirror does with a parcel from the other store: it stores the records, or keeps them as misfits, or says why
+-- a readmit must wait.
 
 -- name: functions
 -- The guards that every way of landing shares. The planner puts them in line.
 CREATE FUNCTION ${code}.is_mirror_at(_stamp bigint, _epoch bigint, _authority boolean) RETURNS boolean IMMUTABLE
 RETURN _epoch = _stamp AND NOT _authority;
 
-CREATE FUNCTION ${code}.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean IMMUTABLE
+CREATE FUNCTION ${code}.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint)
+RETURNS boolean IMMUTABLE
 RETURN (_epoch, _counter) > (_than_epoch, _than_counter);
 
 -- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
 CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}), set_config(${landing}, 'on', true);
-  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL OR ${code}.is_mirror_at(_stamps[bucket + 1], epoch, authority))
+  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL
+    OR ${code}.is_mirror_at(_stamps[bucket + 1], epoch, authority))
       FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
     PERFORM ${code}.require_valid(_link);
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
@@ -110,7 +113,8 @@ DECLARE
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
   _ignored := set_config(${keysBeingPut}, _keys::text, true);
-  FOR _step IN SELECT array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records, bool_or(rekeyed) AS rekeyed
+  FOR _step IN SELECT array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records,
+    bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
     _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
     PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
@@ -148,7 +152,8 @@ DECLARE
 BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
   -- A restored disk may have rows that were pointed elsewhere before the delete. The new store's own tables know nothing of the old one's.
-  PERFORM ${code}.require_fit(_items), ${code}.put(_keys, _records, _replace, CASE WHEN doubt OR NOT ${isOld} THEN 'never' ELSE 'alone' END)
+  PERFORM ${code}.require_fit(_items),
+          ${code}.put(_keys, _records, _replace, CASE WHEN doubt OR NOT ${isOld} THEN 'never' ELSE 'alone' END)
   FROM ${move}.links WHERE link = _link;
   PERFORM ${code}.set_versions(_items);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
@@ -165,8 +170,10 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     RETURN NEXT ROW(_units[1], _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint));
   ELSE
     _middle := _units[cardinality(_units) / 2];
-    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _middle), _replace);
-    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _middle), _replace);
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit <= _middle), _replace);
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit > _middle), _replace);
   END IF;
 END $switchback$;
 
@@ -199,7 +206,8 @@ CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.reje
   SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
 $switchback$;
 
--- The new store keeps what it cannot hold as misfits. The old store is sent records only in a readmit, and says why it cannot take one.
+-- The new store keeps what it cannot hold as misfits. The old store is sent records only in a readmit, and says why it
+-- cannot take one.
 CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[]) RETURNS text
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -226,7 +234,8 @@ BEGIN
   ELSIF ${code}.store_with_held_back(_link, _items, _rejections) THEN
     RETURN NULL;
   END IF;
-  RETURN (SELECT format('the old store has restarted, and cannot take back record %s: %s', ${code}.label_of(key), reason)
+  RETURN (SELECT format('the old store has restarted, and cannot take back record %s: %s',
+                        ${code}.label_of(key), reason)
           FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit) LIMIT 1);
 END $switchback$;
 
@@ -240,14 +249,16 @@ BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t
-                      WHERE ${versionMatches} AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0)
+                      WHERE ${versionMatches}
+                        AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0)
           -- The bounds spare a fresh write the call.
           AND NOT ((i.epoch < (SELECT coalesce(min(readmit), 0) FROM ${move}.marks WHERE link = _link)
                     OR ARRAY[i.epoch, i.counter] <= (SELECT coalesce(max(ARRAY[epoch, counter]), '{}') FROM ${move}.horizons))
                    AND ${code}.is_spent(i.key, i.epoch, i.counter))
        -- A misfit may have wanted a unique value that has been given up since.
        OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)
-          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
+          AND EXISTS (SELECT FROM ${state}.versions t
+            WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
   IF cardinality(_items) > 0 THEN
     -- A disk from before the move fences no SQL.
     IF ${isOld} AND NOT EXISTS (SELECT FROM ${move}.marks WHERE link = _link) THEN
@@ -268,7 +279,8 @@ BEGIN
     PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_items))),
             ${code}.keep_added(_parcel, CASE WHEN _doubt IS NULL THEN _items ELSE ARRAY(
               SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k WHERE EXISTS (
-                SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter))) END);
+                SELECT FROM ${state}.versions t
+                  WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter))) END);
   END IF;
 END $switchback$;
 
@@ -282,13 +294,15 @@ BEGIN
       SELECT DISTINCT unnest(r.schemas) AS name, r.xid
       FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter),
         LATERAL (SELECT * FROM ${move}.reaches t
-                 WHERE parts = ${code}.parts_of(ROW(${keyOfK})::${code}.key) AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0) r) earlier;
+                 WHERE parts = ${code}.parts_of(ROW(${keyOfK})::${code}.key)
+                   AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0) r) earlier;
   END IF;
   IF _schemas <> '{}' THEN
     INSERT INTO ${move}.reaches AS t
     SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, k.counter, _schemas, pg_current_xact_id()
     FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
-    ON CONFLICT (parts) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, schemas = excluded.schemas, xid = excluded.xid
+    ON CONFLICT (parts) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, schemas = excluded.schemas,
+      xid = excluded.xid
     WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
   END IF;
 END $switchback$;
@@ -328,4 +342,5 @@ END $switchback$;
 -- name: land
 -- An earlier release's function gives reasons for what it refuses. Otherwise that name finds the outer column.
 SELECT landed.* FROM (SELECT NULL::text[] AS reasons) absent,
-  LATERAL (SELECT coalesce(doubt, 'the old store cannot take back a record: ' || reasons[1]) FROM ${code}.land(?, ${parcel})) landed
+  LATERAL (SELECT coalesce(doubt, 'the old store cannot take back a record: ' || reasons[1])
+    FROM ${code}.land(?, ${parcel})) landed

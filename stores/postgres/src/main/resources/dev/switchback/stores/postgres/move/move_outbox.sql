@@ -1,6 +1,6 @@
--- A record's way from the old store to the new one: posted by its writer, taken, and cleared once move_landing.sql has it.
--- What the new store's writers post goes by move_seal.sql instead.
--- Arrays travel as text, which both servers read alike because each entry point pins the same settings.
+-- A record's way from the old store to the new one: posted by its writer, taken, and cleared once move_landing.sql has
+-- it. What the new store's writers post goes by move_seal.sql instead. Arrays travel as text, which both servers read
+-- alike because each entry point pins the same settings.
 
 -- name: functions
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
@@ -159,7 +159,8 @@ DECLARE
 BEGIN
   RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit))::${code}.item
                FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
-                            unnest(_parcel.counters::bigint[]) AS counter, ${code}.exact_record_of(unnest(_parcel.records::text[])) AS record,
+                            unnest(_parcel.counters::bigint[]) AS counter,
+                              ${code}.exact_record_of(unnest(_parcel.records::text[])) AS record,
                             unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) i);
 EXCEPTION WHEN ${dataErrors} THEN
   -- A value that the types here do not know yet, as of an enum, is its own record's trouble and must not stop the others.
@@ -184,10 +185,11 @@ BEGIN
   RETURN _fitting;
 END $switchback$;
 
--- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead of their
--- turn. If that leaves some of them out, it says how many are covered.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean,
-  OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel, OUT covered integer)
+-- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead
+-- of their turn. If that leaves some of them out, it says how many are covered.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint,
+  OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel,
+  OUT covered integer)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -341,11 +343,13 @@ END $switchback$;
   END IF;
 
 -- name: on_activation
--- These wait for the outbox's writers, so no upgrade of the stored tables can do them. The tables served an earlier release's undoing.
+-- These wait for the outbox's writers, so no upgrade of the stored tables can do them. The tables served an earlier
+-- release's undoing.
 CREATE INDEX IF NOT EXISTS outbox_by_transaction ON ${move}.outbox (xid) WHERE xid <> 0;
 ${dropUnused}
 
 -- name: take
 -- An earlier release's function may not give covered, and that name then finds the outer column.
 SELECT taken.* FROM (SELECT NULL::integer AS covered) absent,
-  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, ${columns} FROM ${code}.take(?, ?, ?::text[])) taken
+  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, ${columns}
+    FROM ${code}.take(?, ?, ?::text[])) taken

@@ -1,9 +1,10 @@
--- The short way of a lone write in the old store: it packs its own parcel, and the new one stores that record. Each step only ever declines,
--- having changed nothing, and the entry in the outbox then goes the way of move_outbox.sql, which has the last word on everything unusual.
+-- The short way of a lone write in the old store: it packs its own parcel, and the new one stores that record. Each
+-- step only ever declines, having changed nothing, and the entry in the outbox then goes the way of move_outbox.sql,
+-- which has the last word on everything unusual.
 
 -- name: functions
--- Null for a record that is large, or whose rows hold or may hold more than it can tell. _record will do if it _is_its_row: anything else may
--- depend on how money is spelled.
+-- Null for a record that is large, or whose rows hold or may hold more than it can tell. _record will do if it
+-- _is_its_row: anything else may depend on how money is spelled.
 CREATE FUNCTION ${code}.pack_own(k ${code}.key, _record ${code}.record, _is_its_row boolean) RETURNS text[] LANGUAGE plpgsql ${moneyClause} AS $switchback$
 DECLARE
   _read record;
@@ -99,7 +100,8 @@ DECLARE
   _pinned text := ${pinSession};
   _ignored text := ${pinMoney};
 BEGIN
-  -- Those came from a database that this one has been put back in the place of, and hold nothing that SQL has written here since.
+  -- Those came from a database that this one has been put back in the place of, and hold nothing that SQL has written
+  -- here since.
   IF (SELECT max(epoch) FROM ${code}.valid_fences WHERE link = _link) < ANY (_epochs) THEN
     RETURN false;
   END IF;
@@ -116,7 +118,8 @@ END $switchback$;
 
 -- name: fence
 -- For one_record.sql.
-SELECT CASE WHEN f.authority AND ${fenceIsValid} THEN f.epoch END AS epoch, CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
+SELECT CASE WHEN f.authority AND ${fenceIsValid} THEN f.epoch END AS epoch,
+       CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
        NULL::boolean AS misfits_refused
 FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation = ${generation}
 
@@ -139,11 +142,13 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
           _ignored := ${code}.keep_to_link(_link);
         END IF;
         INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
-        RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0) INTO _apart;
+        RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t
+          WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
           _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
         END IF;
-      ELSIF current_setting(${held}, true) <> '' AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+      ELSIF current_setting(${held}, true) <> ''
+        AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
         _ignored := concat(set_config(${lone}, k::text, true), set_config(${writtenLink}, _link::text, true));
       ELSE
         _ignored := ${code}.post(ARRAY[k], true);

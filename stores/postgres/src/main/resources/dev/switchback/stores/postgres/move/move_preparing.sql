@@ -33,15 +33,18 @@ WITH others AS (
 preparing AS (
   SELECT r.oid, r.rolname, bool_or(w.serializable) AS serializable
   FROM json_to_recordset(?::json) w(role name, serializable boolean) JOIN pg_roles r ON r.rolname = w.role
-  WHERE w.serializable OR EXISTS (SELECT FROM others o WHERE has_table_privilege(r.oid, o.oid, 'INSERT, UPDATE, DELETE'))
+  WHERE w.serializable OR EXISTS (SELECT FROM others o
+    WHERE has_table_privilege(r.oid, o.oid, 'INSERT, UPDATE, DELETE'))
   GROUP BY r.oid, r.rolname)
 SELECT current_setting('max_prepared_transactions') <> '0' AS allowed, quote_ident(current_user) AS agent,
        ARRAY(SELECT oid::regclass::text FROM others ORDER BY 1 LIMIT 3) AS other_tables,
        ARRAY(SELECT quote_ident(rolname) FROM preparing WHERE serializable ORDER BY 1) AS serializable,
-       ARRAY(SELECT quote_ident(rolname) FROM preparing WHERE NOT pg_has_role(oid, ${mayBecome}) ORDER BY 1) AS ungranted
+       ARRAY(SELECT quote_ident(rolname) FROM preparing
+         WHERE NOT pg_has_role(oid, ${mayBecome}) ORDER BY 1) AS ungranted
 
 -- name: may_become
 CASE WHEN current_setting('server_version_num')::integer < 160000 THEN 'MEMBER' ELSE 'SET' END
 
 -- name: orphans
-SELECT gid, quote_ident(owner) FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, ${preparedPrefix})
+SELECT gid, quote_ident(owner) FROM pg_prepared_xacts
+  WHERE database = current_database() AND starts_with(gid, ${preparedPrefix})

@@ -1,5 +1,5 @@
--- Until contract the new store commits no write of the dataset by itself. Whoever holds the transaction seals it, has the old store
--- land the parcel, and only then commits. Nothing is ever undone, since a refusal is a plain rollback.
+-- Until contract the new store commits no write of the dataset by itself. Whoever holds the transaction seals it, has
+-- the old store land the parcel, and only then commits. Nothing is ever undone, since a refusal is a plain rollback.
 
 -- name: functions
 CREATE FUNCTION ${code}.refuse_unsealed() RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -9,15 +9,16 @@ BEGIN
     HINT = 'Connect through a router''s SQL port, and end the transaction with a plain COMMIT.';
 END $switchback$;
 
--- An agent's first statement in a transaction that it will seal.
+-- An agent's first statement in a transaction that it will seal. One that finds nothing to seal holds the fence too.
 CREATE FUNCTION ${code}.begin_held(_link integer) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN pg_catalog.concat(pg_catalog.set_config(${held}, ${code}.gaps(_link)::pg_catalog.text, true),
-                           pg_catalog.set_config(${heldLink}, _link::pg_catalog.text, true));
+                           pg_catalog.set_config(${heldLink}, _link::pg_catalog.text, true),
+                           pg_catalog.set_config('idle_in_transaction_session_timeout', '${holdMillis}', true));
 END $switchback$;
 
--- Notes the keys for the seal. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a deferred
--- trigger. Only the seal closes it.
+-- Notes the keys for the seal. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a
+-- deferred trigger. Only the seal closes it.
 CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer;
@@ -73,8 +74,8 @@ BEGIN
   END IF;
 END $switchback$;
 
--- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no longer in the
--- catalog. A temporary table is lost with the session anyway.
+-- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
+-- longer in the catalog. A temporary table is lost with the session anyway.
 CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN EXISTS (
@@ -82,11 +83,13 @@ BEGIN
     WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
-           OR c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
+           OR c.relpersistence <> 't'
+             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
 END $switchback$;
 
--- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its very end.
+-- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its
+-- very end.
 CREATE FUNCTION ${code}.must_prepare() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
@@ -108,11 +111,11 @@ BEGIN
   RETURN true;
 END $switchback$;
 
--- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there is nothing
--- to land. Nothing may fail once the slot is taken, or the link would wait for the resolver. _lone is the key of a
--- routed write that has changed nothing else, and so has noted nothing.
-CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text,
-                             OUT prepare_as text, OUT parcel bytea)
+-- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there
+-- is nothing to land. Nothing may fail once the slot is taken, or the link would wait for the resolver. _lone is the
+-- key of a routed write that has changed nothing else, and so has noted nothing.
+CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint,
+                             OUT stamps text, OUT prepare_as text, OUT parcel bytea)
 LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -133,7 +136,8 @@ BEGIN
     WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
     SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
            array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
-           array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step) FILTER (WHERE ended OR rekeyed OR step < 0)
+           array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
+             FILTER (WHERE ended OR rekeyed OR step < 0)
     INTO _keys, _links, _sealer, _steps FROM taken k;
     seal.link := _links[1];
     _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
@@ -143,7 +147,8 @@ BEGIN
     RETURN;
   END IF;
   _prepares := ${code}.must_prepare();
-  _packed := ${code}.pack(seal.link, _keys, CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  _packed := ${code}.pack(seal.link, _keys,
+                          CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
             || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
   stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
@@ -156,7 +161,8 @@ BEGIN
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout',
-               (${holdMillis} + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0) + length(parcel) / 2000)::text, true),
+               (${holdMillis} + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0)
+                + length(parcel) / 2000)::text, true),
     ${code}.take_slot(seal.link, CASE WHEN _prepares THEN -seal.xid ELSE seal.xid END, _gaps));
 END $switchback$;
 
@@ -194,4 +200,5 @@ SELECT ${code}.begin_held(${link})
 
 -- name: seal_held
 SET CONSTRAINTS ALL IMMEDIATE;
-SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8, pg_catalog.current_setting(${lone}, true))
+SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8,
+  pg_catalog.current_setting(${lone}, true))

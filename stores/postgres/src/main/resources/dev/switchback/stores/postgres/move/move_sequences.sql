@@ -19,7 +19,8 @@ BEGIN
 END $switchback$;
 
 -- For landings that run side by side, which would queue for the link's row if each had a higher value to note.
-CREATE FUNCTION ${code}.note_sequences_ahead(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.note_sequences_ahead(_link integer, _peer bigint[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF EXISTS (SELECT FROM ${move}.links, unnest(peer_sequences, _peer) s(known, told)
              WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN

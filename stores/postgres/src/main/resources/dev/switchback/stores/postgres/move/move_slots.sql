@@ -1,8 +1,8 @@
--- How the new store notices a commit that it has lost. The old store may have taken that transaction, whose locks are gone, so the next
--- writer would miss it. A sealed transaction therefore leaves its xid in a slot, where an aborted one stops the link's writers until
--- the resolver has rolled it forward or found that it never landed.
--- The xid is negated if the transaction prepares, since then it cannot be lost, and is 0 once there is no doubt. Slot 0 counts the
--- slots that have been used. They mean something only in the run that wrote them, and each readmit empties them.
+-- How the new store notices a commit that it has lost. The old store may have taken that transaction, whose locks are
+-- gone, so the next writer would miss it. A sealed transaction therefore leaves its xid in a slot, where an aborted one
+-- stops the link's writers until the resolver has rolled it forward or found that it never landed. The xid is negated
+-- if the transaction prepares, since then it cannot be lost, and is 0 once there is no doubt. Slot 0 counts the slots
+-- that have been used. They mean something only in the run that wrote them, and each readmit empties them.
 
 -- name: functions
 CREATE FUNCTION ${code}.slot(_link integer, _number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
@@ -22,7 +22,8 @@ CREATE FUNCTION ${code}.gaps(_link integer) RETURNS bigint LANGUAGE sql AS $swit
   SELECT coalesce(pg_sequence_last_value(${gapsName}), 0)
 $switchback$;
 
--- _gaps is from before the transaction's first read. The slots come first, since release counts a gap before it empties one.
+-- _gaps is from before the transaction's first read. The slots come first, since release counts a gap before it empties
+-- one.
 CREATE FUNCTION ${code}.require_none_missed(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _xid bigint;
@@ -41,7 +42,8 @@ BEGIN
 END $switchback$;
 
 -- The last act of a seal. A lost transaction has given up its slot's lock, so the check follows the locking.
-CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
+LANGUAGE plpgsql AS $switchback$
 DECLARE
   _number integer := 0;
   _slot regclass;
@@ -70,10 +72,12 @@ BEGIN
   _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, _xid));
 END $switchback$;
 
--- After the old store's no, and before the rollback. Any role can make that setting, but only a seal leaves its own xid in a slot.
+-- After the old store's no, and before the rollback. Any role can make that setting, but only a seal leaves its own xid
+-- in a slot.
 CREATE FUNCTION ${code}.unseal() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM setval(c.oid, 0) FROM pg_class c JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (${slotLocks}, c.oid, 2)
+  PERFORM setval(c.oid, 0) FROM pg_class c
+    JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (${slotLocks}, c.oid, 2)
   WHERE c.oid = nullif(current_setting(${sealedIn}, true), '')::oid AND c.relnamespace = ${moveName}::regnamespace
     AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
     AND NOT ${code}.is_lost(pg_sequence_last_value(c.oid));
@@ -86,12 +90,13 @@ BEGIN
   WHERE ${code}.slot(_link, n) IS NOT NULL;
 END $switchback$;
 
-CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text LANGUAGE sql STABLE AS $switchback$
+CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
+LANGUAGE sql STABLE AS $switchback$
   SELECT concat(${preparedPrefix}, _link, ':', _run, ':', _xid)
 $switchback$;
 
--- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction goes from its
--- slot to the prepared ones, so they are read in that order.
+-- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction
+-- goes from its slot to the prepared ones, so they are read in that order.
 CREATE FUNCTION ${code}.unfinished(_link integer)
 RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -129,7 +134,8 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_link, _number)::integer);
-  RETURN EXISTS (SELECT FROM ${code}.unfinished(_link) u WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
+  RETURN EXISTS (SELECT FROM ${code}.unfinished(_link) u
+    WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
 END $switchback$;
 
 -- It stores no misfit, since that would read as absent. What the transaction's triggers did is among the records.
@@ -147,7 +153,8 @@ BEGIN
   _items := ARRAY(SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
                   WHERE i.epoch > 0 AND NOT EXISTS (
                     SELECT FROM ${state}.versions t
-                    WHERE ${versionMatches} AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
+                    WHERE ${versionMatches}
+                      AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
   _reason := CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
   PERFORM ${code}.keep_added(_parcel, _items) WHERE _reason IS NULL;
   RETURN _reason;

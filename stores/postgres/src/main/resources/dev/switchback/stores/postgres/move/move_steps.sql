@@ -3,10 +3,12 @@
 -- A record with no steps, or with writes after its last, is simply stored as it is now.
 
 -- name: functions
--- No row is ever committed. Step 0 has all of a transaction's keys, and a row at step -1 says that some statements are left out.
--- A step has ended once its records are here. It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
+-- No row is ever committed. Step 0 has all of a transaction's keys, and a row at step -1 says that some statements are
+-- left out. A step has ended once its records are here. It has rekeyed if an UPDATE changed a row's key, which would
+-- land as a delete and an insert.
 CREATE TABLE ${code}.steps (
-  xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false, record text,
+  xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false,
+    record text,
   PRIMARY KEY (xid, step, ${keyNames}));
 CREATE TYPE ${code}.step AS (step integer, key ${code}.key, rekeyed boolean, ended boolean, record text);
 CREATE TYPE ${code}.progress AS (step integer, ended boolean, statement text, bytes bigint);
@@ -59,7 +61,8 @@ DECLARE
   _so_far ${code}.progress := nullif(current_setting(${progress}, true), '')::${code}.progress;
   _own bigint := pg_current_xact_id()::text;
   -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
-  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes} WHEN ${keepsTables} THEN ${stepBytes} ELSE -1 END;
+  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes}
+    WHEN ${keepsTables} THEN ${stepBytes} ELSE -1 END;
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN

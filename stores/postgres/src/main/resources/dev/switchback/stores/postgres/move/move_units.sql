@@ -1,8 +1,10 @@
--- How much travels in one parcel. A transaction goes whole, or a restore of its store between two parcels would keep a part of it.
+-- How much travels in one parcel. A transaction goes whole, or a restore of its store between two parcels would keep a
+-- part of it.
 
 -- name: functions
 -- The length of these records' text, or as much of it as passes _most.
-CREATE FUNCTION ${code}.bytes_of(_keys ${code}.key[], _most bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+CREATE FUNCTION ${code}.bytes_of(_keys ${code}.key[], _most bigint) RETURNS bigint
+LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _bytes bigint := 0;
 BEGIN
@@ -29,9 +31,10 @@ BEGIN
   END IF;
 END $switchback$;
 
--- In the old store: one that no agent could hold would stop its link. Reading a record costs as much as it is long, so this does it
--- only if the statement _wrote_much, and at every 64th version of one that grows by small rows.
-CREATE FUNCTION ${code}.require_carriable(_keys ${code}.key[], _wrote_much boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- In the old store: one that no agent could hold would stop its link. Reading a record costs as much as it is long, so
+-- this does it only if the statement _wrote_much, and at every 64th version of one that grows by small rows.
+CREATE FUNCTION ${code}.require_carriable(_keys ${code}.key[], _wrote_much boolean) RETURNS void
+LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF EXISTS (
     SELECT FROM (SELECT k.* FROM unnest(_keys) k
@@ -40,7 +43,8 @@ BEGIN
     WHERE ${code}.fitting(ARRAY[ROW(k.*)::${code}.key], ${recordBytes}) IS NOT NULL)
   THEN
     RAISE program_limit_exceeded USING HINT = 'Make it smaller, or write it once the move has ended.',
-      MESSAGE = format('switchback: during a move, a record may take %s as text', pg_size_pretty(${recordBytes}::bigint));
+      MESSAGE = format('switchback: during a move, a record may take %s as text',
+        pg_size_pretty(${recordBytes}::bigint));
   END IF;
 END $switchback$;
 
@@ -50,7 +54,8 @@ BEGIN
 END $switchback$;
 
 -- Their records that are still in the outbox.
-CREATE FUNCTION ${code}.posted_by(_link integer, _xids bigint[]) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+CREATE FUNCTION ${code}.posted_by(_link integer, _xids bigint[]) RETURNS ${code}.key[]
+LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN ARRAY(
     SELECT DISTINCT ROW(${keyOfK})::${code}.key FROM unnest(_xids) x(id),
@@ -58,7 +63,8 @@ BEGIN
     WHERE k.link = _link);
 END $switchback$;
 
--- A record travels as its last writer left it, so transactions that share one are tied together. Bulk work is tied to none.
+-- A record travels as its last writer left it, so transactions that share one are tied together. Bulk work is tied to
+-- none.
 CREATE FUNCTION ${code}.tied_to(_link integer, _xid bigint) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN ARRAY(
@@ -73,9 +79,10 @@ BEGIN
     SELECT id FROM tied LIMIT 100);
 END $switchback$;
 
--- The first _taken of these records, with the rest of their transactions. It ends with the transaction that fills a parcel.
--- Only one that no parcel can hold goes in parts.
-CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], OUT _keys ${code}.key[], OUT _taken integer)
+-- The first _taken of these records, with the rest of their transactions. It ends with the transaction that fills a
+-- parcel. Only one that no parcel can hold goes in parts.
+CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], OUT _keys ${code}.key[],
+  OUT _taken integer)
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _entry record;

@@ -1,4 +1,5 @@
--- In the old store: its word on each sealed transaction of the new one. A restored server uses its xids again, but in a later run.
+-- In the old store: its word on each sealed transaction of the new one. A restored server uses its xids again, but in a
+-- later run.
 CREATE TABLE ${move}.decisions (
   link integer,
   run bigint,
@@ -7,7 +8,8 @@ CREATE TABLE ${move}.decisions (
   reached boolean NOT NULL DEFAULT false, -- its landing wrote another moving dataset
   PRIMARY KEY (link, run, xid));
 
--- In the old store: the roles that have written through the port, since cutover must know whose transactions it would have to prepare.
+-- In the old store: the roles that have written through the port, since cutover must know whose transactions it would
+-- have to prepare.
 CREATE TABLE ${move}.port_writers (role name, serializable boolean, PRIMARY KEY (role, serializable));
 
 -- The rest is used in the new store. A seal gives whole records, so it asks for this, which only agents can read.

@@ -39,7 +39,8 @@ BEGIN
     RETURN cardinality(_keys);
   END IF;
   -- What was in the way of a value may have gone without a write to its record.
-  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${code}.may_retry() ORDER BY random() LIMIT 10 FOR UPDATE SKIP LOCKED);
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k
+    WHERE ${code}.may_retry() ORDER BY random() LIMIT 10 FOR UPDATE SKIP LOCKED);
   PERFORM ${code}.pay(ARRAY[key]) FROM (SELECT unnest(_keys) AS key) k;
   RETURN CASE WHEN EXISTS (SELECT FROM ${code}.owed) THEN 0 ELSE -1 END;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
@@ -115,13 +116,16 @@ BEGIN
   PERFORM ${code}.carry(_keys), ${code}.strike_off(_keys);
 END $switchback$;
 
-CREATE FUNCTION ${code}.owed_of(_link integer, _most integer) RETURNS ${code}.key[] LANGUAGE plpgsql ${pinned} AS $switchback$
+CREATE FUNCTION ${code}.owed_of(_link integer, _most integer) RETURNS ${code}.key[]
+LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  RETURN ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${linkOfK} = _link AND ${code}.is_served(ROW(k.*)) LIMIT _most);
+  RETURN ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${linkOfK} = _link AND ${code}.is_served(ROW(k.*))
+               ORDER BY ${keyNames} LIMIT _most);
 END $switchback$;
 
 -- Says whether it has got further.
-CREATE FUNCTION ${code}.send_owed(_link integer, _most integer) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+CREATE FUNCTION ${code}.send_owed(_link integer, _most integer) RETURNS boolean
+LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _keys ${code}.key[] := ${code}.owed_of(_link, _most);
 BEGIN
@@ -138,6 +142,9 @@ END $switchback$;
 
 -- name: carry_owed
 SELECT ${code}.carry_owed(?, ?)
+
+-- name: give_up_first
+SELECT ${code}.save_owed(${code}.owed_of(?, 1))
 
 -- name: any_due
 -- Once the next amendment has begun, carrying waits for it, so it must not wait for the carrying.
