@@ -22,7 +22,7 @@ public record Preparing(
             "set max_prepared_transactions to max_connections on the new store's servers and"
                     + " their standbys, and restart them";
 
-    /** @param writers as JSON, from the old store */
+    /** The writers are JSON, from the old store. */
     public static Preparing of(Session newStore, List<String> tables, String writers) {
         Scope scope = new Scope();
         String needs = scope.with("mayBecome", scope.render("move/move_preparing#may_become"))
