@@ -22,6 +22,18 @@ The row must neither block nor fail its writer. A plain upsert would wait for an
 next statement. Above READ COMMITTED a row that the snapshot cannot see raises `40001`, which is caught. Serializable writers do not read the table, or they would fail each other.
 One row for each name and day needs no cleaning. Words that are numbers are masked, since `psql 4711` and the like would fill it.
 
+A loop of empty transactions in one session, on a busy machine, took this long for each turn. Each figure is the best of seven runs of 50,000.
+
+| In each transaction | µs |
+|---|---|
+| Nothing | 1.3 |
+| The test, for a direct writer | 4.2 |
+| The test, for a session of the port | 4.8 |
+| A shorter form, which compares first and leaves all else to a function | 2.9 |
+
+So it adds about 3 µs to a plain `UPDATE` of at least 55. Most of that is PostgreSQL preparing the expression again in each transaction. The shorter form would save a direct writer half, and cost each of the port's
+statements a call, so we left it. Timing whole updates with and without the test told nothing: the noise was ten times the effect.
+
 ## Tables that stay
 A cascade from a table that stays may not have run since `adopt`. So `plan` also follows foreign keys with actions, and triggers whose text writes a moving table, to any depth.
 

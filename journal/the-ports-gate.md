@@ -41,6 +41,9 @@ having none: the check spares errors, and a hung router must not stop a cutover.
 The design also refused a role that has rights on a table which the new store lacks. We left that out. An owner has rights on everything, so it would stop nearly every
 extraction with no way round, and the failure that it predicts is undone by a rollback.
 
-## A mistake
-Moving the writer's checks out of `capture` dropped, for agents, the setting by which a landing remembers which other moves it has reached. No test failed, because the one for it
-fakes the other move. It was found by reading, twenty minutes later.
+## Mistakes
+- A release locked the tables and then dropped the gate, while the port's transactions lock the gate and then wait for a table. Under steady traffic it would never have ended. It now takes the gate first.
+- The sweep of tombstones shared the steps' locking function, so each sweep waited for every open transaction and reset every cached plan.
+- `pg_dump` through the port failed, because it forbids views in its session and `unsettled` read one. Only a real dump showed that.
+- Moving the writer's checks out of `capture` dropped, for agents, the setting by which a landing remembers which other moves it has reached. No test failed, because the one for it
+fakes the other move. It was found by reading.

@@ -9,11 +9,12 @@ import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.router.sql.SqlRefusal;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,7 +28,9 @@ final class Settlements {
 
     private final Cluster cluster;
     private final SharedCalls<Void> calls = new SharedCalls<>();
-    private final Set<LinkOf> failing = ConcurrentHashMap.newKeySet();
+
+    /** Why each link's last settle has failed. */
+    private final Map<LinkOf, Throwable> failing = new ConcurrentHashMap<>();
 
     /** The message of a store's {@code SB001}. It may be about another dataset than the session's, which a key or trigger has written. */
     private record Note(String dataset, SqlTicket ticket, long transaction) {}
@@ -61,11 +64,19 @@ final class Settlements {
         return refusing(
                 "40001",
                 "writes are not reaching every copy, so this one was not committed: ",
-                CompletableFuture.completedFuture(notes)
-                        .thenCompose(_ -> allOf(
-                                requests(notes, true).filter(request -> failing.contains(new LinkOf(request))),
-                                this::settle))
-                        .orTimeout(PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS));
+                CompletableFuture.completedFuture(notes).thenCompose(_ -> allOf(requests(notes, true), this::probe)));
+    }
+
+    /** One that is late gives the reason of the last failure. */
+    private CompletableFuture<Void> probe(SettleRequest request) {
+        Throwable last = failing.get(new LinkOf(request));
+        return last == null
+                ? CompletableFuture.completedFuture(null)
+                : settle(request)
+                        .copy()
+                        .orTimeout(PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionallyCompose(failure ->
+                                CompletableFuture.failedFuture(failure instanceof TimeoutException ? last : failure));
     }
 
     CompletableFuture<?> ofReads(List<SettleRequest> reads) {
@@ -84,7 +95,9 @@ final class Settlements {
     private CompletableFuture<Void> settle(SettleRequest request) {
         return settle(request, new Backoff(BACKLOG_WAIT)).whenComplete((_, failure) -> {
             if (request.concernsWrites()) {
-                var _ = failure == null ? failing.remove(new LinkOf(request)) : failing.add(new LinkOf(request));
+                var _ = failure == null
+                        ? failing.remove(new LinkOf(request))
+                        : failing.put(new LinkOf(request), causeOf(failure));
             }
         });
     }

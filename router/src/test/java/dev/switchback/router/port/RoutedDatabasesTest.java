@@ -124,6 +124,11 @@ class RoutedDatabasesTest {
         cluster.fail(503, "mirror_unavailable");
 
         assertThat(List.of(refusalOf(first), refusalOf(second))).containsExactly("08007", "40001");
+        assertThatThrownBy(() -> entry.mayCommit(notes).join()).hasMessageContaining("mirror_unavailable");
+
+        cluster.serve();
+
+        assertThat(entry.mayCommit(notes)).isCompleted();
     }
 
     @Test

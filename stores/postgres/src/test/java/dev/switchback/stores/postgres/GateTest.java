@@ -95,6 +95,11 @@ class GateTest {
                 move.rollBack();
                 assertTurned(there);
             }
+
+            move.cutOver();
+            port.enter();
+            move.detach();
+            assertTurned(port);
         }
     }
 
@@ -141,6 +146,20 @@ class GateTest {
 
             assertThat(reader.call("unsettled('{0}')")).isEqualTo("t");
             assertThat(reader.call("unsettled('{1}')")).isEqualTo("f");
+        }
+    }
+
+    @Test
+    void theSessionOfADumpMayEnterAndRead() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start();
+                PortSession dump = new PortSession(move.old, "main")) {
+            dump.run(
+                    "SET search_path = ''; SET row_security = off; SELECT set_config(name, 'view', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'");
+
+            dump.begin("ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+
+            assertThat(dump.call("unsettled('{0}')")).isEqualTo("f");
+            assertThat(dump.call("before_commit()")).isNull();
         }
     }
 

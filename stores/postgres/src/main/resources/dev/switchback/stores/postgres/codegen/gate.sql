@@ -53,6 +53,8 @@ DECLARE
   _gate text := (SELECT min(gate) FROM (${gates}) g);
 BEGIN
   PERFORM ${state}.require_shard(shard, store);
+  -- pg_dump forbids views in its session. This call is a transaction of its own.
+  PERFORM set_config(name, '', true) FROM (VALUES ('restrict_nonsystem_relation_kind')) v(name) WHERE current_setting(name, true) <> '';
   IF pg_is_in_recovery() THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
@@ -134,11 +136,13 @@ BEGIN
           FROM ${code}.valid_fences GROUP BY link) l);
 END $switchback$;
 
+-- It reads no view, which pg_dump forbids in its session.
 CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own) OR NOT EXISTS (SELECT FROM ${code}.running);
+  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own)
+      OR NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND ${state}.is_at_home(token));
 END $switchback$;
 
 -- name: lock_for_drop

@@ -211,7 +211,8 @@ CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _
 BEGIN
   PERFORM ${code}.lock_every_slice(_wait_ms, _link, _epoch);
   IF ${code}.record_run(_link, _epoch, _boot) THEN
-    PERFORM ${code}.note_unreported(_link), ${code}.serve_alone(_link, _epoch);
+    -- A session that names this store has entered it even if it was closed.
+    PERFORM ${code}.note_unreported(_link), ${code}.serve_alone(_link, _epoch), ${code}.turn_gate();
   END IF;
 END $switchback$;
 
