@@ -53,6 +53,26 @@ class SourceTest {
         }
     }
 
+    /** Any rewrite stores a default that the rows had yet to hold, and so alters that column in the catalog. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            NONE | VACUUM FULL boxes
+            NONE | ALTER TABLE boxes ADD token uuid DEFAULT gen_random_uuid()
+            ALL  | ALTER TABLE boxes ALTER badge TYPE integer USING badge + 1
+            ALL  | ALTER TABLE boxes ALTER badge DROP DEFAULT, ALTER badge TYPE integer USING badge + 1
+            """)
+    void aRewriteThatOnlyStoresALazyDefaultChangesNothing(Change change, String statement) throws SQLException {
+        IndexPlan plan = Indexed.plan("SELECT badge FROM record");
+        String schema = SCHEMA + "; ALTER TABLE boxes ADD badge integer DEFAULT 7";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
+            Source source = Indexed.feed(rig, plan.document()).source(Indexed.LAYOUT);
+            source.look(plan).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+
+            rig.database.alter(statement);
+            assertThat(source.look(plan).orElseThrow().change()).isEqualTo(change);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"boxes", "lids"})
     void soDoesAnotherExpressionOfAVirtualColumn(String table) throws SQLException {

@@ -15,7 +15,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 /** The version of feed.sql's schema. A new schema is made at the first format, and brought up like an old one. */
 public final class FeedFormat {
     public static final int FIRST = 1;
-    private static final int CURRENT = 4;
+    private static final int CURRENT = 5;
 
     private FeedFormat() {}
 
@@ -44,12 +44,14 @@ public final class FeedFormat {
                             new Scope()
                                     .with("ranges", names.feed() + ".ranges WHERE layout = _layout")
                                     .render("codegen/verify#ranges_join_up"));
+            scope = scope.with("sourceFunction", Partitions.installed(scope).render("index/feed_sources#source"));
             // Each step does nothing to a schema of another format.
             session.execute(scope.render("index/feed_rounds#to_format_2"));
             session.execute(scope.render("index/feed_checkpoints#to_format_3"));
             session.execute(scope.with("sources", Partitions.installed(scope).render("index/feed_sources#to_format_4"))
                     .with("writes", writes(scope, keys))
                     .render("index/feed_suspensions#to_format_4"));
+            session.execute(scope.render("index/feed_sources#to_format_5"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
         if (!session.isTrue(names.scope().render("index/feed_batches#are_there"))) {

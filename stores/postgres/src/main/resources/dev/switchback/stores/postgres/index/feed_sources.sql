@@ -7,9 +7,39 @@ ALTER TABLE ${feed}.layouts
   -- How far the index had been written. It was read before this row was, so any disk with the row has all writes up to it.
   ADD source_mark text;
 
+${sourceFunction}
+
+-- The differences that can have changed a record. Tables that come or go are a table migration's, whose contract says whether it changed any.
+CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
+BEGIN
+  RETURN QUERY
+    SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
+           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
+                WHEN sort = 'name' THEN substring(key FROM '^name (.*)')
+                WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
+    FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
+         LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
+    WHERE CASE sort
+      -- VACUUM FULL gives a table a new file too, but leaves its columns alone.
+      WHEN 'storage' THEN before[1] <> after[1] AND EXISTS (
+        SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
+      WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
+        AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
+      WHEN 'hidden' THEN 'true' IN (was.value, now.value)
+      WHEN 'stale' THEN true
+      WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
+      ELSE was.value <> now.value END;
+END $source$;
+
+-- The release before kept none of this. Its indexes go on as they are if it has admitted this run of the server.
+-- Otherwise the disk may be of any age, and with no mark all of it is compared.
+UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
+  WHEN EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN '{}'::jsonb ELSE '{"run": "earlier"}' END;
+
+-- name: source
 -- A verdict is voided by whatever might have changed a record. Searches are refused for less: not for a VACUUM FULL, a new
 -- enum value or an empty partition. They wait for this, so it reads only the catalog.
-CREATE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
+CREATE OR REPLACE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
 SET max_parallel_workers_per_gather = 0 AS $source$
 DECLARE
   _code jsonb;
@@ -53,7 +83,12 @@ BEGIN
     SELECT concat_ws(' ', 'column', attrelid, attname), attnum::text FROM pg_attribute
     WHERE attrelid = (SELECT oid FROM listed WHERE n = 1) AND attnum > 0 AND NOT attisdropped
     UNION ALL
-    SELECT 'storage ' || c.oid, concat_ws(' ', c.relfilenode, (SELECT string_agg(concat(attnum, ':', a.xmin), ' ') FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
+    -- Any rewrite alters a column whose default the rows have yet to hold. A retype would make that default anew.
+    SELECT 'storage ' || c.oid, concat_ws(' ', c.relfilenode, (
+      SELECT string_agg(concat_ws(' ', CASE WHEN NOT (atthasmissing AND atthasdef) THEN concat(attnum, ':', a.xmin) END,
+                                  concat('default', attnum, ':', d.oid)), ' ')
+      FROM pg_attribute a LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+      WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
     FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT oid FROM listed UNION ALL SELECT oid FROM partitions)) AND c.relkind = 'r'
     UNION ALL
     SELECT 'label ' || e.oid, e.xmin::text FROM pg_enum e WHERE enumtypid = ANY (ARRAY(TABLE types))
@@ -64,32 +99,14 @@ BEGIN
   ) fact(name, value));
 END $source$;
 
--- The differences that can have changed a record. Tables that come or go are a table migration's, whose contract says whether it changed any.
-CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
-BEGIN
-  RETURN QUERY
-    SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
-           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
-                WHEN sort = 'name' THEN substring(key FROM '^name (.*)')
-                WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
-    FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
-         LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
-    WHERE CASE sort
-      -- VACUUM FULL gives a table a new file too, but leaves its columns alone.
-      WHEN 'storage' THEN before[1] <> after[1] AND EXISTS (
-        SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
-      WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
-        AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
-      WHEN 'hidden' THEN 'true' IN (was.value, now.value)
-      WHEN 'stale' THEN true
-      WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
-      ELSE was.value <> now.value END;
-END $source$;
-
--- The release before kept none of this. Its indexes go on as they are if it has admitted this run of the server.
--- Otherwise the disk may be of any age, and with no mark all of it is compared.
-UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
-  WHEN EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN '{}'::jsonb ELSE '{"run": "earlier"}' END;
+-- name: to_format_5
+DO $upgrade$ BEGIN
+  PERFORM set_config('lock_timeout', '2s', true);
+  UPDATE ${feed}.format SET format = 5 WHERE format = 4;
+  IF FOUND THEN
+    ${sourceFunction}
+  END IF;
+END $upgrade$;
 
 -- name: now
 -- With the dataset's own layout, so that a contract counts as a change unless it says otherwise. And with the
