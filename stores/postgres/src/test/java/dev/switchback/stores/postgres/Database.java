@@ -271,9 +271,9 @@ final class Database implements AutoCloseable {
                 WHERE description NOT LIKE '%pg_toast%' ORDER BY 1""");
     }
 
-    /** The lines after a COPY are its rows. */
+    /** The lines after a COPY FROM STDIN are its rows. */
     static void execute(Connection connection, String sql) throws SQLException {
-        if (sql.startsWith("COPY")) {
+        if (sql.startsWith("COPY") && sql.lines().findFirst().orElseThrow().contains("STDIN")) {
             copy(connection, sql);
             return;
         }
