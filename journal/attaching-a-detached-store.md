@@ -37,6 +37,7 @@ replaced the last acknowledged record, and the link stays closed. A store that c
 - A readmit that finds the old store alone attaches the mirror with no comparison, which was right while that mirror was empty. It would now skip every write of the detach, so it is taken only by a move that was never detached (mutant `attaches-detached`).
 - Counting reports from the detach's epoch would have let a late look of the detached link pass for the present one, and the link's later facts for late. The reattachment has an epoch of its own.
 - The simulator's seed 272 stalled: a detach's last drain of the new store never ended, and its trouble hid the next command from `status`. A detached link now reports none.
+- The takeover of an earlier release's outbox runs beside a readmit, and would have carried the abandoned entries into the old store. It now leaves a link alone that has any. This was found by reading, and has no test, which needs that release's functions.
 - The mutant `no-copy-fence` was no longer caught, since only an emptied store can be harmed by a late chunk. The model keeps that as `rollback --all` and a new `start`.
 
 Not done: once a move has ended there is no link, so a disk from just before that is still held and not filled, while the other store keeps its tables.
