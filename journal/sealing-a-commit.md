@@ -84,5 +84,6 @@ refused and two accepted writes in flight, on one link. A disk that is restored 
 
 ## What it costs
 - A lost commit fails the server's open writers with `40001`, and its notifications are lost.
-- SERIALIZABLE writers all use the last page of the steps' index, so two that overlap can fail each other though they share no row. So they could before.
+- SERIALIZABLE writers all use the last page of the steps' index, so two that overlap can fail each other though they share no row. Two transactions of two statements each did so at the first try.
+  Finding a transaction's steps by their `ctid` would take no predicate lock, but the list would live in a setting, which `RESET ALL` empties. It is not built.
 - Each seal reads `pg_locks` to learn whether other tables were written, since even a column's default can write one.
