@@ -56,3 +56,13 @@ the scheduler waits for it, so runs on PostgreSQL let nothing else reach a serve
 whose committer hands both transactions to the agent.
 
 The simulator's operator used to drop a check when a restored old store could not take a write back. No seed needs that now, since the old store once accepted all that the new one shows, so that excuse is gone.
+
+With the stores in memory, 800 storms, 400 with overlapping restores and 200 sequences passed at the first try. Of 400 with one holder at a time, one failed, in the checker: it excused a refused detach for 5 s after a lost
+look, and slow calls had made the next look take over 8. It now excuses that until the agent's next look has ended.
+
+## Mutants that had survived
+| Mutant | Why | Now |
+|---|---|---|
+| `version-guard`, `stamp` | A lone write's landing had its own copy of each guard, which the edit left in place. | Each guard is one function, and both fail on PostgreSQL. |
+| `search-posted-more` | A lone write had come to fire its deferred triggers before it hands over its documents, so the test's trigger no longer ran late. | The test's trigger defers a second one until the commit. |
+| `vouched-reads` | It needs a stale router, a stale agent and a detach at once. One seed in 836 had found it, and none of 800 does now. | Held to a schedule that is written out. |
