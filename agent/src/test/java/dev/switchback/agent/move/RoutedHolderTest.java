@@ -25,9 +25,9 @@ import org.junit.jupiter.api.Test;
 class RoutedHolderTest {
     private static final Epoch EPOCH = new Epoch(5);
     private static final Sealed SEALED = new Sealed(new Seal(EPOCH, 77, List.of(EPOCH)), List.of());
-    private static final StoreException SILENCE = new StoreException(Kind.LOST, "outcome_unknown", "it broke", null);
     private static final Verdict MISFIT = new Verdict.No(Verdict.Cause.MISFIT, "23514", "salary 900 is too high");
 
+    private final StoreException silence = new StoreException(Kind.LOST, "outcome_unknown", "it broke", null);
     private final Map<String, Object> answers = new HashMap<>();
     private final List<String> calls = new ArrayList<>();
     private final Commit commit = new Commit(
@@ -62,7 +62,7 @@ class RoutedHolderTest {
 
     @Test
     void aRefusalIsFinalThoughTheRollbackFailsAndOnlyItsWriterHearsTheReason() {
-        StoreException refusal = outcome(Map.of("land", MISFIT, "rollBack", SILENCE));
+        StoreException refusal = outcome(Map.of("land", MISFIT, "rollBack", silence));
 
         assertThat(refusal.kind()).isEqualTo(Kind.REJECTED);
         assertThat(refusal.writersMessage()).contains("salary 900");
@@ -73,22 +73,22 @@ class RoutedHolderTest {
 
     @Test
     void afterSilenceItAsksForTheDecisionAndNeverLandsAgain() {
-        assertThat(outcome(Map.of("land", SILENCE, "decide", Verdict.Yes.CONFIRMED)))
+        assertThat(outcome(Map.of("land", silence, "decide", Verdict.Yes.CONFIRMED)))
                 .isNull();
         assertThat(calls).containsExactly("land", "decide", "commit");
     }
 
     @Test
     void theNoThatFollowsSilenceCountsOnlyIfTheTransactionWasStillOpen() {
-        assertThat(outcome(Map.of("land", SILENCE, "decide", new Verdict.NotLanded()))
+        assertThat(outcome(Map.of("land", silence, "decide", new Verdict.NotLanded()))
                         .kind())
                 .isEqualTo(Kind.UNREACHABLE);
-        assertThat(outcome(Map.of("rollBack", SILENCE)).kind()).isEqualTo(Kind.LOST);
+        assertThat(outcome(Map.of("rollBack", silence)).kind()).isEqualTo(Kind.LOST);
     }
 
     @Test
     void withNoDecisionItLeavesTheSlotToTheResolver() {
-        assertThat(outcome(Map.of("land", SILENCE, "decide", SILENCE)).kind()).isEqualTo(Kind.LOST);
+        assertThat(outcome(Map.of("land", silence, "decide", silence)).kind()).isEqualTo(Kind.LOST);
         assertThat(calls).containsExactly("land", "decide");
     }
 
@@ -109,7 +109,7 @@ class RoutedHolderTest {
         assertThat(commit.vouch(List.of(EPOCH, EPOCH)).join()).isFalse();
         assertThat(commit.vouch(List.of(new Epoch(4), Epoch.NONE)).join()).isFalse();
 
-        answers.put("mirrorEpochs", SILENCE);
+        answers.put("mirrorEpochs", silence);
         assertThat(commit.vouch(List.of(EPOCH, Epoch.NONE)).join()).isFalse();
     }
 
