@@ -59,6 +59,13 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
                             ? stale()
                             : isMissing(write) ? NOT_FOUND : new DataReply.Served(List.of(apply(write, 0))));
         }
+        // A delete that finds a tombstone locks it, which makes its transaction a writer.
+        if (replies.stream().noneMatch(DataReply.Served.class::isInstance)
+                && writes.stream()
+                        .anyMatch(
+                                write -> !isStale(write) && server.disk.versions.containsKey(Items.id(write.key())))) {
+            server.transactions.requireNoneLost();
+        }
         Answers.Mirrored mirrored = mirrored(writes, Set.of());
         return new Answers(
                 replies,

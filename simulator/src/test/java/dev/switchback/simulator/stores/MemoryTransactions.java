@@ -96,6 +96,17 @@ final class MemoryTransactions {
         }
     }
 
+    /** For a transaction that has written no record, and so belongs to no link. */
+    void requireNoneLost() {
+        Disk disk = server.disk;
+        if (disk.move != null
+                && lost.stream()
+                        .map(write -> disk.move.links.get(write.link()))
+                        .anyMatch(link -> disk.isValid(link) && !link.alone())) {
+            throw contended("an earlier commit is in doubt");
+        }
+    }
+
     /** As a step does that changes a fence. */
     void lockFences() {
         if (holdFences()) {
