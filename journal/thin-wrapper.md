@@ -46,3 +46,15 @@ The old tests ran against a fake router and a fake `begin` function. Those that 
 `LikeTheDriverIT`, `FollowingIT` and `CancelledCommitIT`. Those that asserted a refusal which the plain driver does not make (`COMMIT` as text, `LOCK` before the
 snapshot, a stream parameter across a handoff) now assert the driver's result. Those of the wrapper's own machinery went with it: its settle requests, its borrowing on
 other threads, and its replay of parameters.
+
+On their first run through the port, 8 of 68 cases failed, for five causes:
+
+| Case | Cause | Outcome |
+|---|---|---|
+| A function that puts a setting's name into an `EXECUTE` | The port went on without the setting, in silence | It ends the session |
+| One of the settings that follow a handoff | The port could not read the session's state | Fixed |
+| A cancelled wait for a standby, under `client_min_messages = error` | The server's only sign is a warning, so the commit was acknowledged | Fixed |
+| `SET TRANSACTION READ ONLY` after a write, after cutover | The seal is a write, and PostgreSQL makes no transaction writable again | It gets `25006`, and nothing is applied |
+| psycopg's pipeline at a detach after cutover | Rows were passed on without their description | Fixed. Such a transaction is still ended, so `DriversIT` detaches from the old store, and `DetachIT` from the new one |
+
+The forms of a transaction all passed at once, since the port's prototype had been built against them.

@@ -183,7 +183,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A transaction that was told to run again had already emptied another table](undone-transaction-kept-a-truncate.md) | fixed |
 |  | [A trigger that writes another record missed it after a reshard, or failed during a canary](trigger-reached-another-record.md) | partly fixed |
 |  | [A value that a function failed on, with an unlisted code, suspended an index](one-error-code-stopped-an-index.md) | fixed |
-|  | [A wrapped connection for one placement value can read another link's unsettled write](wrapped-read-of-another-link.md) | open |
+|  | [A wrapped connection for one placement value can read another link's unsettled write](wrapped-read-of-another-link.md) | fixed |
 |  | [A wrapped connection that lost its session went on with an earlier tenant](wrapper-restores-earlier-setting.md) | fixed |
 |  | [A wrapped read in a split found no row for a record that existed](wrapped-read-found-no-row.md) | open |
 |  | [A wrapped reader that had a transaction id did not wait for the standby](reader-with-an-id-not-confirmed.md) | fixed |
@@ -232,14 +232,14 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [The end of a move dropped the last copy of writes, if the surviving store had just been restored](move-end-drops-last-copy.md) | fixed |
 |  | [The lock of an index build was free for a moment](build-lock-free-for-a-moment.md) | fixed |
 |  | [The triggers that stand in for a move's keys and checks did other things than those](stand-ins-unlike-their-rules.md) | fixed |
-|  | [The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection](wrapper-refused-what-the-driver-takes.md) | partly fixed |
+|  | [The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection](wrapper-refused-what-the-driver-takes.md) | fixed |
 |  | [The wrapper took the end of a function's body for a commit](wrapper-refused-an-atomic-body.md) | fixed |
 |  | [The wrapper's replay of a session's user reset its role](wrapper-replay-lost-the-role.md) | fixed |
 |  | [Threads that shared a wrapped connection lost writes](wrapper-shared-by-threads.md) | fixed |
 |  | [Three more ways in which restored controllers lost an amendment](restore-forgets-more-amendments.md) | fixed |
 |  | [Three steps wait until an operator has removed a cause](steps-that-never-end.md) | open |
 |  | [With the driver's simple queries, any SET closed a wrapped connection](wrapper-simple-queries.md) | fixed |
-|  | [Wrapped SQL over a traced pool went on waiting for a store that hung and was detached](traced-pool-waited-for-hung-store.md) | partly fixed |
+|  | [Wrapped SQL over a traced pool went on waiting for a store that hung and was detached](traced-pool-waited-for-hung-store.md) | fixed |
 |  | [`amend` took a renamed enum value for an added one](enum-label-used-again.md) | fixed |
 |  | [amend took the new store's own type or rule for the one that it was to carry](amend-takes-a-namesake.md) | fixed |
 |  | [rollback --all dropped the rows of a side table that one transaction had rewritten and altered](altered-side-table-not-kept.md) | fixed |
@@ -257,3 +257,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A value meant something else on the new release, and verification agreed](text-read-as-another-value.md) | fixed |
 |  | [Transactions were cut by size](transactions-cut-by-size.md) | fixed |
 |  | [After a move's cutover, an undone write was heard, read or kept in part](../sealing-a-commit.md) | fixed |
+|  | [A batch that was run again wrote nothing, and succeeded](batch-dropped-at-retry.md) | fixed |

@@ -22,3 +22,6 @@ Two more round trips for each `RESET ALL`, and one more setting for each wrapped
 
 ## What is left
 The fix's tester (a model) found that after an error the one text `ROLLBACK TO a; RESET ALL` now gets `25P02`, since the settings are read first. That refusal does less harm than the bug, so the fix stays.
+
+## Since [the wrapper became thin](../thin-wrapper.md)
+Nothing rewrites `RESET ALL` any more, so the one text `ROLLBACK TO a; RESET ALL` works. It is one of the forms of `TransactionFormsIT`.

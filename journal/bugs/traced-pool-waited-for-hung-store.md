@@ -1,5 +1,5 @@
 # Wrapped SQL over a traced pool went on waiting for a store that hung and was detached
-Status: partly fixed. Row: new, a regression that was never released. Checks: `wrapper-traced-pool-waits-for-hung-store` `wrapper-traced-pool-needs-retired-store`
+Status: fixed. Row: new, a regression that was never released. Checks: `wrapper-traced-pool-waits-for-hung-store` `wrapper-traced-pool-needs-retired-store`
 
 ## Who found it
 An independent tester (a model) of [the fix that borrows on the caller's thread](wrapper-borrows-on-another-thread.md).
@@ -26,3 +26,6 @@ One more loan, and a change of threads, after each pause. Not measured.
 Rejected on paper: borrowing on another thread from whatever unwraps to a known pool, since a data source that sets a tenant unwraps too; and undoing the earlier fix, since one tenant then reads another's rows.
 
 Left: a caller that enters the pool just as the server begins to hang, and a data source that does not unwrap, wait for the pool's own timeout.
+
+## Since [the wrapper became thin](../thin-wrapper.md)
+The pools now lead to the routers, and it is the port that leaves a detached store. The wrapper no longer borrows on other threads.

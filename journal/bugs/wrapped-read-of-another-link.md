@@ -1,5 +1,5 @@
 # A wrapped connection for one placement value can read another link's unsettled write
-Status: open. Row: none, found in this round. Checks: `wrapper-reads-other-link-unsettled`
+Status: fixed. Row: none, found in this round. Checks: `wrapper-reads-other-link-unsettled`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.
@@ -15,3 +15,6 @@ None was built, for lack of time. The server does not tell which rows a transact
 
 ## Test
 The check, which is expected to fail.
+
+## Since [the wrapper became thin](../thin-wrapper.md)
+Nothing is undone any more, so there is no such write to read. The check passes with its pools on the port.

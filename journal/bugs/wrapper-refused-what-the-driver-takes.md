@@ -1,5 +1,5 @@
 # The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection
-Status: partly fixed. Row: new. Checks: `wrapper-set-transaction-refused`
+Status: fixed. Row: new. Checks: `wrapper-set-transaction-refused`
 
 ## Who found it
 An independent tester (a model) of the clients.
@@ -26,3 +26,6 @@ One more round trip for a lone statement on a read-only connection, and three fo
 Left: `DEFERRABLE` is still refused after any other statement, such as `SET LOCAL`, beside other SQL in one text, and once the driver has been unwrapped.
 
 The tester of the clients (a model) later had a first `SET TRANSACTION READ WRITE`, in a session that is read-only by default, and `SET LOCAL transaction_isolation` refused with 25001. The begin statement has run a query by then. That was not attempted.
+
+## Since [the wrapper became thin](../thin-wrapper.md)
+The port begins a transaction with a `LOCK`, which takes no snapshot, so any first statement may set its modes. `LikeTheDriverIT.anyFirstStatementMaySetTheTransactionsMode` shows that.
