@@ -93,7 +93,7 @@ public final class WholeShard implements Workplace {
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
-        shard.refit(orders, attempt);
+        shard.refit(orders, attempt.asking(() -> stillAdopting.test(orders)));
     }
 
     @Override

@@ -217,7 +217,12 @@ final class Rig implements AutoCloseable {
             }
         }
         if (lookUnder(orders).admitted()) {
-            follow();
+            // An agent applies a migration's orders only once for each epoch.
+            if (orders.migration() == null) {
+                follow();
+            } else {
+                shard.refit(orders, PATIENT);
+            }
         }
         return readmit();
     }

@@ -94,6 +94,7 @@ public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending
         for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN && values.carrySome(); chunk++) {
             // The shard looks outdated until all are carried, so it gets another turn.
         }
+        new OwedEpoch(site).askIfDue(attempt);
     }
 
     @Override
