@@ -6,6 +6,7 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.StoreSearch.Found;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     private final Carried carried;
     private final TypeNumbers types;
     private final Host host;
+    private final Spare spare;
 
     private @Nullable Found present;
     private @Nullable Entry entry;
@@ -54,6 +56,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         this.carried = carried;
         this.types = types;
         this.host = host;
+        this.spare = new Spare(loop);
     }
 
     @Nullable
@@ -102,10 +105,28 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         boolean doubt = doubted;
         doubted = false;
         search = new StoreSearch(loop, database, login, this, this, onlyLogsIn);
-        search.start(present, doubt);
+        search.start(present, spare.held(), doubt);
+    }
+
+    /** Logs in to the store that a cutover is about to lead to. Tells why it could not, if it could not. */
+    void expect(Destination other, Consumer<Optional<Diagnostic>> then) {
+        spare.open(other, login, this, then);
+    }
+
+    boolean hasSpareAt(Destination other) {
+        Spare.Held held = spare.held();
+        return held != null && held.store().server().equals(other.server());
+    }
+
+    boolean hasSpare() {
+        return spare.held() != null;
     }
 
     void routesChanged() {
+        Spare.Held held = spare.held();
+        if (held != null && database.hasAbandoned(held.store())) {
+            spare.drop();
+        }
         if (search != null) {
             search.tryNext();
         }
@@ -139,6 +160,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     public void found(Found found) {
         search = null;
         arriving = found;
+        spare.forget(found.server());
         if (found.server() != server()) {
             mayLeave();
         }
@@ -156,8 +178,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
             return;
         }
         if (present != null) {
-            present.server().drop();
-            present = null;
+            leave(present, next.entry());
         }
         if (dismissal != null && isSameRun(dismissal.from(), next)) {
             host.close(dismissal.lastWords());
@@ -175,6 +196,15 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         });
     }
 
+    private void leave(Found left, @Nullable Entry next) {
+        present = null;
+        if (next == null || next.mode() == Entry.Mode.ALONE || carried.anchorUnasked() != null) {
+            left.server().drop();
+        } else {
+            spare.retain(left.store(), left.server(), next.mode() == Entry.Mode.OLD);
+        }
+    }
+
     private static boolean isSameRun(Found before, Found now) {
         return before.store().server().equals(now.store().server())
                 && before.startedAt().equals(now.startedAt());
@@ -184,6 +214,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         arriving = null;
         isRestoring = false;
         present = found;
+        found.server().setServing(true);
         entry = found.entry();
         types.arrive(found.store());
         Waiter waiting = waiter;
@@ -218,6 +249,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         if (search != null) {
             search.lost(server);
         }
+        spare.forget(server);
         boolean wasNext = arriving != null && arriving.server() == server;
         if (wasNext) {
             arriving = null;
@@ -267,6 +299,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         if (lastRead != null) {
             lastRead.cancel(false);
         }
+        spare.close();
         for (Found each : new Found[] {present, arriving}) {
             if (each != null) {
                 each.server().drop();

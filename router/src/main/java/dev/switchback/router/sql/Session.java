@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
 final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-    /** An idle session with both its connections, as measured, and what small requests add. */
-    private static final int OWN_BYTES = 9 << 10;
+    // An idle session, and each of its server connections, with what small requests add.
+    private static final int OWN_BYTES = 6 << 10;
+    private static final int SERVER_BYTES = 4 << 10;
 
     private static final int TLS_BYTES = 12 << 10;
 
@@ -44,7 +45,6 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     private final Inbox inbox;
     private final Replies replies;
     private final Prepared prepared;
-    private final StoreLogin login;
     private final Seat seat;
     private final Conversation conversation;
     private final int ownBytes;
@@ -68,7 +68,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
         this.inbox = new Inbox(memory, this::cutter);
         this.replies = new Replies(client);
         this.prepared = new Prepared(this::cutter, carried.clues(), types);
-        this.login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
+        StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new Seat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
         this.conversation = new Conversation(loop, parts, client::isWritable, this::close);
@@ -83,7 +83,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
     /** The store judges the password. */
     void logIn() {
         loop.run(() -> {
-            memory.resize(ownBytes);
+            memory.resize(ownBytes + SERVER_BYTES);
             seat.find(
                     true,
                     () -> {
@@ -130,6 +130,7 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
         }
         client.config().setAutoRead(!inbox.isFull());
         memory.resize(ownBytes
+                + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
                 + inbox.heldBytes()
                 + replies.heldBytes()
                 + prepared.heldBytes()
@@ -231,19 +232,20 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
         return done;
     }
 
-    /** From any thread. Gives why it cannot log in there. */
-    CompletableFuture<Optional<String>> tryLogin(Destination other) {
+    /**
+     * From any thread. Gives why it cannot log in there.
+     *
+     * @param afresh a connection that it has there already is no proof, since the role may have changed
+     */
+    CompletableFuture<Optional<String>> expect(Destination other, boolean afresh) {
         CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
         loop.soon(() -> {
             try {
-                login.connect(
-                        other,
-                        seat,
-                        server -> {
-                            server.drop();
-                            outcome.complete(Optional.empty());
-                        },
-                        why -> outcome.complete(Optional.of(why.message())));
+                if (afresh || !seat.hasSpareAt(other)) {
+                    seat.expect(other, failure -> outcome.complete(failure.map(Diagnostic::message)));
+                } else {
+                    outcome.complete(Optional.empty());
+                }
             } catch (SqlRefusal unusable) {
                 outcome.complete(Optional.of(Errors.of(unusable).message()));
             }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlPort {
     private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
+    private static final Duration SPARES_PATIENCE = Duration.ofMillis(150);
     private static final Duration LAST_WORDS_PATIENCE = Duration.ofSeconds(1);
 
     /** The passwords are those of the roles that log in by SCRAM. */
@@ -107,20 +108,32 @@ public final class SqlPort {
     }
 
     /**
-     * Logs in to another store as a session of that role would at a handoff, and leaves again.
+     * Before a cutover: logs in to the other store as a session of that role would. If that works, each such session opens
+     * its connection there, which is waited for briefly.
      *
-     * @param database the name that the session asked for
-     * @return why it cannot; empty if it can, or if no such session is open
+     * @param database the name that the sessions asked for
+     * @return why they cannot; empty if they can, or if none is open
      */
     public CompletableFuture<Optional<String>> tryLogin(String role, String database, Destination other) {
-        return sessions.all().stream()
+        List<Session> alike = sessions.all().stream()
                 .filter(session -> session.facts()
                         .filter(facts ->
                                 facts.role().equals(role) && facts.database().equals(database))
                         .isPresent())
-                .findAny()
-                .map(session -> session.tryLogin(other))
-                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+                .toList();
+        if (alike.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return alike.getFirst().expect(other, true).thenCompose(refusal -> {
+            if (refusal.isPresent()) {
+                return CompletableFuture.completedFuture(refusal);
+            }
+            return CompletableFuture.allOf(alike.stream()
+                            .map(session -> session.expect(other, false))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> refusal)
+                    .completeOnTimeout(refusal, SPARES_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        });
     }
 
     /** Takes no more connections, and ends each session as soon as it has no transaction. */

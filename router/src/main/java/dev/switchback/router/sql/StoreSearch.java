@@ -22,6 +22,7 @@ final class StoreSearch {
     static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private static final Duration SLOW = Duration.ofMillis(500);
+    private static final int LOOKS_AT_SPARE = 3;
     private static final String STARTED_AT =
             "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
@@ -33,7 +34,7 @@ final class StoreSearch {
             Destination store, Upstream server, @Nullable Entry entry, String startedAt) {}
 
     interface Host {
-        /** The search is about to try a store other than the session's present one. */
+        /** A store was closed, or the search is about to try another than the session's present one. */
         void mayLeave();
 
         void found(Found found);
@@ -51,10 +52,12 @@ final class StoreSearch {
     private final Set<Destination.Server> awaited = new HashSet<>(2);
     private final long deadline = System.nanoTime() + PATIENCE.toNanos();
     private @Nullable Upstream present;
+    private @Nullable Upstream spare;
     private @Nullable Destination first;
     private @Nullable Destination last;
     private @Nullable Future<?> watchdog;
     private String obstacle = "it is closed for a handoff or a readmit";
+    private int looks;
     private boolean retrying;
     private boolean over;
 
@@ -69,7 +72,11 @@ final class StoreSearch {
     }
 
     /** If it is doubted, the present store seemed open and was not, so the routes are looked up afresh first. */
-    void start(@Nullable Found from, boolean doubted) {
+    void start(@Nullable Found from, Spare.@Nullable Held ready, boolean doubted) {
+        if (ready != null) {
+            spare = ready.server();
+            connections.put(ready.store().server(), spare);
+        }
         if (from != null) {
             present = from.server();
             connections.put(from.store().server(), from.server());
@@ -94,6 +101,10 @@ final class StoreSearch {
             return;
         }
         watchdog = loop.after(SLOW, this::watch);
+        if (spare != null && ++looks == LOOKS_AT_SPARE) {
+            // It may have been idle for days, and have been dropped on the way with no word.
+            spare.cut(Upstream.Loss.SILENT);
+        }
         if (last != null) {
             retryAfter(last);
         }
@@ -157,6 +168,7 @@ final class StoreSearch {
                         ? database.entered(store, decoded(entered.textRows().getFirst()))
                         : null;
                 if (entry == null) {
+                    host.mayLeave();
                     closed(store, entered.failure());
                 } else {
                     succeed(new Found(store, server, entry, started.text()));
@@ -221,6 +233,8 @@ final class StoreSearch {
         if (watchdog != null) {
             watchdog.cancel(false);
         }
-        connections.values().stream().filter(server -> server != present).forEach(Upstream::drop);
+        connections.values().stream()
+                .filter(server -> server != present && server != spare)
+                .forEach(Upstream::drop);
     }
 }

@@ -82,6 +82,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private boolean midMessage;
     private boolean hasRunSinceReady;
     private boolean hurried;
+    private boolean serving;
     private boolean dropped;
 
     Upstream(Loop loop, Memory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
@@ -252,6 +253,11 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Only the session's present server may say something to the client unasked. */
+    void setServing(boolean isServing) {
+        serving = isServing;
+    }
+
     void setReading(boolean reading) {
         channel.config().setAutoRead(reading);
     }
@@ -325,9 +331,9 @@ final class Upstream extends ChannelInboundHandlerAdapter {
                 dues.replied(Backend.READY);
             }
             default -> {
-                if (answer == null) {
+                if (answer == null && serving) {
                     listener.replied(part);
-                } else if (part.isFirst() && part.isLast()) {
+                } else if (answer != null && part.isFirst() && part.isLast()) {
                     keep(answer, part);
                 }
                 dues.replied(part.type());

@@ -271,6 +271,31 @@ class HandoffTest extends PortFixture {
     }
 
     @Test
+    void neitherACutoverThatWasAnnouncedNorItsRollbackNeedsALogin() {
+        StandInStore next = new StandInStore();
+        Destination there = next.at("127.0.0.1");
+        Destination here = store.at("127.0.0.1");
+        try (RawClient client = client()) {
+            client.ask("SET app.who = 'a'; PREPARE p AS SELECT current_database() || current_setting('app.who')");
+            String first = client.ask("SELECT pg_backend_pid()");
+            assertThat(port.tryLogin(StandInStore.SERVER.owner(), "notes", there)
+                            .join())
+                    .isEmpty();
+            store.turn("CLOSED");
+            next.turn("NEW");
+            StandInStore.asSuperuser("postgres", "ALTER DATABASE " + next.name + " ALLOW_CONNECTIONS false");
+            router.route(there);
+            assertThat(client.ask("EXECUTE p")).contains("D:" + next.name + "a");
+
+            client.ask("RESET app.who; ALTER SCHEMA gate_1 RENAME TO gate_gone");
+            store.turn("OLD");
+            router.route(here);
+            assertThat(client.ask("EXECUTE p")).contains("D:" + store.name + " ");
+            assertThat(client.ask("SELECT pg_backend_pid()")).isEqualTo(first);
+        }
+    }
+
+    @Test
     void aLoginToTheNextStoreCanBeTriedBeforehand() {
         String role = StandInStore.SERVER.owner();
         StandInStore barred = new StandInStore();

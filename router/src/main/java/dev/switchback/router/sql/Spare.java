@@ -1,0 +1,93 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Wire;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's idle connection to a move's other store, which takes the login and a cold backend out of the next handoff.
+ * One is opened only when a cutover is near: a store that is still being filled needs its connections for that.
+ */
+final class Spare {
+    /** For one to the new store. That to the old one stays while a rollback may come, and it had that connection before. */
+    private static final Duration KEPT = Duration.ofSeconds(30);
+
+    record Held(Destination store, Upstream server) {}
+
+    private final Loop loop;
+    private @Nullable Held held;
+    private @Nullable Future<?> expiry;
+    private boolean closed;
+
+    Spare(Loop loop) {
+        this.loop = loop;
+    }
+
+    @Nullable
+    Held held() {
+        return held;
+    }
+
+    /** Tells why it could not log in, if it could not. */
+    void open(Destination store, StoreLogin login, Upstream.Listener listener, Consumer<Optional<Diagnostic>> then) {
+        login.connect(
+                store,
+                listener,
+                server -> {
+                    if (closed || held != null) {
+                        server.drop();
+                        then.accept(Optional.empty());
+                        return;
+                    }
+                    keep(store, server, true);
+                    // Its answer does not matter. The backend compiles it, and fills its caches.
+                    server.run(Wire.encoded(store.enterSql()));
+                    server.whenQuiet(() -> {});
+                    server.flush();
+                    then.accept(Optional.empty());
+                },
+                why -> then.accept(Optional.of(why)));
+    }
+
+    /** Takes the connection that the session has just left. */
+    void retain(Destination store, Upstream server, boolean expires) {
+        drop();
+        keep(store, server, expires);
+        server.setServing(false);
+        server.setReading(true);
+        server.run("DISCARD ALL").onFailure(_ -> server.cut(Upstream.Loss.SILENT));
+        server.forgetOwnStatements();
+        server.whenQuiet(() -> {});
+        server.flush();
+    }
+
+    private void keep(Destination store, Upstream server, boolean expires) {
+        held = new Held(store, server);
+        expiry = expires ? loop.after(KEPT, () -> server.cut(Upstream.Loss.SILENT)) : null;
+    }
+
+    /** The connection has been lost, or has become the session's own. */
+    void forget(Upstream server) {
+        if (held != null && held.server() == server) {
+            held = null;
+            if (expiry != null) {
+                expiry.cancel(false);
+            }
+        }
+    }
+
+    void drop() {
+        if (held != null) {
+            held.server().cut(Upstream.Loss.SILENT);
+        }
+    }
+
+    void close() {
+        closed = true;
+        drop();
+    }
+}
