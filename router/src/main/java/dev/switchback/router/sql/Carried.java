@@ -115,12 +115,21 @@ final class Carried {
             then.run();
             return;
         }
-        readRoutines(
-                server,
-                routines -> read(server, wasRead -> {
-                    hasRun = !wasRead || routines == Routines.UNKNOWN;
-                    then.run();
-                }));
+        // Both go in one packet. The state is read a second time only if the functions have given new clues.
+        int settingsBefore = clues.settings().size();
+        Answer bodies = askRoutines(server);
+        read(server, wasRead -> {
+            boolean wasUntraceable = clues.isUntraceable();
+            hasRun = judge(bodies) == Routines.UNKNOWN || !wasRead;
+            if (clues.settings().size() == settingsBefore && clues.isUntraceable() == wasUntraceable) {
+                then.run();
+                return;
+            }
+            read(server, wasReadAgain -> {
+                hasRun |= !wasReadAgain;
+                then.run();
+            });
+        });
     }
 
     /** What the functions that the session may have run can do to it. */
@@ -130,16 +139,17 @@ final class Carried {
         UNKNOWN
     }
 
-    private void readRoutines(Upstream server, Consumer<Routines> then) {
-        Answer bodies =
-                server.run(READ_ROUTINES, String.join("\n", clues.calls()), String.valueOf(clues.mayHaveCalledAny()));
-        server.whenQuiet(() -> {
-            boolean changed = false;
-            for (List<@Nullable String> row : bodies.textRows()) {
-                changed |= clues.scanBody(String.valueOf(row.getFirst()));
-            }
-            then.accept(!bodies.succeeded() ? Routines.UNKNOWN : changed ? Routines.MAY_CHANGE_IT : Routines.HARMLESS);
-        });
+    private Answer askRoutines(Upstream server) {
+        return server.run(READ_ROUTINES, String.join("\n", clues.calls()), String.valueOf(clues.mayHaveCalledAny()));
+    }
+
+    /** It also takes their clues. */
+    private Routines judge(Answer bodies) {
+        boolean changed = false;
+        for (List<@Nullable String> row : bodies.textRows()) {
+            changed |= clues.scanBody(String.valueOf(row.getFirst()));
+        }
+        return !bodies.succeeded() ? Routines.UNKNOWN : changed ? Routines.MAY_CHANGE_IT : Routines.HARMLESS;
     }
 
     private void keep(List<List<@Nullable String>> rows) {
@@ -193,8 +203,9 @@ final class Carried {
             then.accept(Errors.cannotFollow(held));
         } else if (hasRun) {
             // Only the next server's functions can tell what the last one's may have done.
-            readRoutines(next, routines -> {
-                anchor = routines == Routines.HARMLESS ? null : "what one of its functions may have set or taken";
+            Answer bodies = askRoutines(next);
+            next.whenQuiet(() -> {
+                anchor = judge(bodies) == Routines.HARMLESS ? null : "what one of its functions may have set or taken";
                 hasRun = false;
                 restore(next, then);
             });
