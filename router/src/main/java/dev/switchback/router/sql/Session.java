@@ -77,7 +77,9 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
 
     private StatementCutter cutter(CharSequence sql) {
         boolean standardStrings = !"off".equals(replies.toldParameters().get("standard_conforming_strings"));
-        return new StatementCutter(sql, standardStrings, carried.clues());
+        String encoding = replies.toldParameters().getOrDefault("client_encoding", "");
+        return new StatementCutter(
+                StatementCutter.withTrueBackslashesOnly(sql, encoding), standardStrings, carried.clues());
     }
 
     /** The store judges the password. */

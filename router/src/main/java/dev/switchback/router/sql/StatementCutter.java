@@ -4,6 +4,7 @@ import dev.switchback.protocol.sql.SqlLexer;
 import dev.switchback.router.sql.Statement.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class StatementCutter {
     private static final Pattern BEGIN =
             Pattern.compile("(?:begin(?: work| transaction)?|start transaction)(?:" + MODES + ")?");
     private static final Pattern SET_TRANSACTION = Pattern.compile("set transaction" + MODES);
+    private static final Set<String> ENCODINGS_THAT_HIDE_ASCII =
+            Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB");
     private static final Pattern PLAIN_END = Pattern.compile("\\w+(?: work| transaction)?(?: and no chain)?");
 
     /** @param end where it ends in the text. It starts where the one before it ended. */
@@ -41,6 +44,25 @@ final class StatementCutter {
         this.lexer = new SqlLexer(sql, standardStrings);
         this.length = sql.length();
         this.clues = clues.scan(sql, standardStrings);
+    }
+
+    /** In a few encodings a character's second byte can be that of a backslash. It gives the text with those replaced. */
+    static CharSequence withTrueBackslashesOnly(CharSequence sql, String encoding) {
+        if (!ENCODINGS_THAT_HIDE_ASCII.contains(encoding)) {
+            return sql;
+        }
+        StringBuilder text = new StringBuilder(sql);
+        int at = 0;
+        while (at + 1 < text.length()) {
+            char first = text.charAt(at);
+            boolean isKatakana = encoding.contains("JIS") && first >= 0xA1 && first <= 0xDF;
+            boolean isPair = first >= 0x80 && !isKatakana;
+            if (isPair && text.charAt(at + 1) == '\\') {
+                text.setCharAt(at + 1, first);
+            }
+            at += isPair ? 2 : 1;
+        }
+        return text;
     }
 
     /** The pieces come one by one, since a script may have very many. Null once all have come. Empty text has none. */
@@ -104,10 +126,16 @@ final class StatementCutter {
             case "start" -> beginning("START TRANSACTION");
             case "commit", "end" -> ending(Kind.COMMIT);
             case "rollback", "abort" -> ending(Kind.ROLLBACK);
-            case "prepare" ->
-                words.equals(List.of("prepare", "transaction", "'")) ? Statement.of(Kind.UNSUPPORTED) : null;
+            case "prepare" -> preparesTransaction() ? Statement.of(Kind.UNSUPPORTED) : null;
             default -> null;
         };
+    }
+
+    /** A prepared statement may be named "transaction" too. */
+    private boolean preparesTransaction() {
+        return words.size() > 2
+                && words.get(1).equals("transaction")
+                && !List.of("as", "(").contains(words.get(2));
     }
 
     private @Nullable Statement beginning(String tag) {

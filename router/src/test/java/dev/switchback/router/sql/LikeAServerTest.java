@@ -180,11 +180,23 @@ class LikeAServerTest extends PortFixture {
             assertThat(client.ask("BEGIN; COMMIT AND CHAIN")).isEqualTo("C:BEGIN E:0A000 Z:E");
             assertThat(client.ask("SELECT 1")).isEqualTo("E:25P02 Z:E");
             assertThat(client.ask("COMMIT")).isEqualTo("C:ROLLBACK Z:I");
-            assertThat(client.ask("BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'x'; COMMIT"))
+            assertThat(client.ask("BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION U&'x'; COMMIT"))
                     .isEqualTo("C:BEGIN C:INSERT 0 1 E:0A000 Z:E");
             assertThat(client.ask("COMMIT")).isEqualTo("C:ROLLBACK Z:I");
         }
         assertThat(store.ids()).isEmpty();
+    }
+
+    @Test
+    void aCommitIsFoundBehindACharacterThatEndsLikeABackslash() {
+        store.turn("NEW");
+        try (RawClient client = client()) {
+            client.ask("SET client_encoding = SJIS");
+
+            assertThat(client.ask("BEGIN; INSERT INTO notes VALUES (1, E'\u0095\\'); COMMIT; SELECT 'after'"))
+                    .isEqualTo("C:BEGIN C:INSERT 0 1 C:COMMIT T D:after C:SELECT 1 Z:I");
+        }
+        assertThat(router.calls).contains("land");
     }
 
     @Test
