@@ -269,6 +269,7 @@ public class IndexOutageTest {
     }
 
     /** Any other call finds the store down. */
+    @SuppressWarnings("ReferenceEquality") // It implements equals.
     public static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (self, method, values) -> {

@@ -57,14 +57,14 @@ public final class Twins implements Stores {
             "Stale.routes",
             "Transaction.id");
 
+    /** The call that this fiber is in. */
+    private static final ThreadLocal<Call> CURRENT = new ThreadLocal<>();
+
     private final PostgresStores real = new PostgresStores();
     private final MemoryStores memory = MemoryStores.serial();
 
     /** What the store in memory gave where the real one gave this, for when an agent passes it back. */
     private final IdentityHashMap<Object, Object> counterparts = new IdentityHashMap<>();
-
-    /** Of the call that this fiber is in. */
-    private final ThreadLocal<Call> current = new ThreadLocal<>();
 
     /** One call to both stores. If the real one hands a transaction to its committer, the model's call runs inside that. */
     private static final class Call {
@@ -121,17 +121,17 @@ public final class Twins implements Stores {
     }
 
     private Object both(Object ours, Object model, Method method, Object[] arguments) {
-        Call outer = current.get();
+        Call outer = CURRENT.get();
         Call call = new Call();
         call.ofModel = () -> Calls.invoke(model, method, forModel(arguments));
         Object answer;
         Object modelled;
-        current.set(call);
+        CURRENT.set(call);
         try {
             answer = outcome(() -> Calls.invoke(ours, method, forReal(arguments)));
             modelled = call.modelled();
         } finally {
-            current.set(outer);
+            CURRENT.set(outer);
         }
         if (!Objects.equals(essence(method, answer), essence(method, modelled))) {
             throw new AssertionError(
@@ -147,7 +147,7 @@ public final class Twins implements Stores {
 
     private Object[] forReal(Object[] arguments) {
         Committer joining = held -> {
-            Call call = current.get();
+            Call call = CURRENT.get();
             call.real = held;
             call.modelled();
             if (call.real != null) {
@@ -170,7 +170,7 @@ public final class Twins implements Stores {
 
     private Committer forBoth(Committer holder) {
         return held -> {
-            Call call = current.get();
+            Call call = CURRENT.get();
             if (call.real == null) {
                 throw new AssertionError("only the store in memory has sealed a transaction");
             }
