@@ -36,7 +36,8 @@ A landing is sent again only after an answer that says it was not taken. Routers
 
 ## Sessions at a cutover
 The controller asks the routers when the command comes. Sending them with each watch would have been up to 2 s stale, and could not try a login. A router that is silent for 500 ms counts as
-having none: the check spares errors, and a hung router must not stop a cutover. A canary rounds down, since rounding up turns 10% of one link into all of it.
+having none: the check spares errors, and a hung router must not stop a cutover. A canary first rounded down, since rounding up turns 10% of one link into all of it. But the manual promised at least that share, and a scenario that
+asked for 30% of two links was refused. It now rounds up but leaves one link, so only a move of one link is refused.
 
 The design also refused a role that has rights on a table which the new store lacks. We left that out. An owner has rights on everything, so it would stop nearly every
 extraction with no way round, and the failure that it predicts is undone by a rollback.

@@ -22,21 +22,22 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
     private static final int MOST_NAMED = 10;
 
     /**
-     * How many slices a cutover may leave with the new store, of those wanted. A session cannot say which slices it will use, so it needs
-     * all of a link's in one store. This rounds down, since a canary must not be larger than was asked.
+     * How many slices a cutover gives the new store, if these are wanted. A session cannot say which slices it will use, so it needs all
+     * of a link's in one store. This rounds up, but a canary never becomes the whole cutover.
      */
     int inWholeLinks(int wanted) {
-        int perLink = dataset.slicing().bucketsPerShard();
-        if (!keepsLinksWhole()) {
+        if (!keepsLinksWhole() || wanted == dataset.slices()) {
             return wanted;
         }
-        if (wanted < perLink) {
+        int perLink = dataset.slicing().bucketsPerShard();
+        int links = Math.min(Math.ceilDiv(wanted, perLink), dataset.shards().size() - 1);
+        if (links == 0) {
             throw ProblemException.refused(
                     NOT_READY,
-                    "the SQL port has sessions, which need all of a link's slices in one store, and so small a canary would split one",
-                    "use --percent " + Math.ceilDiv(100, dataset.shards().size()) + " or more");
+                    "the SQL port has sessions, which need all of a link's slices in one store, and this move has only one link",
+                    "cut over all at once, without --percent");
         }
-        return wanted - wanted % perLink;
+        return links * perLink;
     }
 
     boolean keepsLinksWhole() {

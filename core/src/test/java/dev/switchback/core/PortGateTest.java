@@ -19,12 +19,13 @@ class PortGateTest {
     private final MoveScenario move = MoveScenario.verified();
 
     @Test
-    void aCanaryIsRoundedDownToWholeLinks() {
-        assertThat(cutOver(10, session(ONE_LINK))).singleElement().asString().contains("--percent 17");
-        assertThat(slicesCutOver()).containsOnly(0);
-
-        assertThat(cutOver(45, session(ONE_LINK))).isEmpty();
+    void aCanaryIsRoundedUpToWholeLinksButNeverToAll() {
+        assertThat(cutOver(20, session(ONE_LINK))).isEmpty();
         assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+
+        move.settle();
+        assertThat(cutOver(95, session(ONE_LINK))).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 16, 16, 16, 16, 0);
     }
 
     @Test
@@ -32,7 +33,7 @@ class PortGateTest {
         cutOver(1);
         move.settle();
 
-        cutOver(17, session(ONE_LINK));
+        cutOver(10, session(ONE_LINK));
 
         assertThat(slicesCutOver()).containsExactly(16, 0, 0, 0, 0, 0);
     }

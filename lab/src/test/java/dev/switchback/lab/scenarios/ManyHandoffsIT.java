@@ -12,15 +12,10 @@ import org.junit.jupiter.api.Timeout;
 /** The authority goes back and forth between two stores while wrapped SQL inserts without a pause. */
 class ManyHandoffsIT extends Scenario {
     private static final int HANDOFFS = 200;
+
+    /** With sessions on the port, each canary is one of the two links. */
     private static final List<String> ROUND = List.of(
-            "cutover",
-            "rollback",
-            "cutover --percent 30",
-            "rollback",
-            "cutover --percent 10",
-            "cutover --percent 60",
-            "cutover",
-            "rollback");
+            "cutover", "rollback", "cutover --percent 30", "rollback", "cutover --percent 60", "cutover", "rollback");
 
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
