@@ -75,6 +75,10 @@ aborted one, or if a commit was rolled forward since it began.
 | A misfit would read as absent | A roll forward keeps none, and asks for a readmit | `oneThatARuleRefuses...` |
 | `repair` and `amend` write in the new store too | They seal. An amendment's swap only notes what is owed, since the stores then differ in it. | `AmendTest`, `MoveTest` |
 
+A reviewer (a model) found two holes in the built code. A `DO` block that ran `CLOSE ALL` and then `COMMIT` was acknowledged with one copy, since the cursor was the only guard. We had
+judged that to need two faults, but the port runs such a block with no transaction of its own. A write now also needs the gate's lock, which only the port's blocks have. And a user's held cursor runs at
+the commit, after the landing, where its error made a lost commit. So, unlike in the first table, the seal refuses a transaction that leaves a new one open.
+
 One wrong guess cost a hang: a sequence with a negative `MINVALUE` starts there, so the count of used slots never reached 1.
 
 ## Taking over

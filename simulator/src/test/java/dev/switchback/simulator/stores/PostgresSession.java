@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 record PostgresSession(Connection connection) {
     private static final String SQL = "switchbacksql_" + Items.DATASET;
 
-    private record Entered(boolean old, long gaps, List<Link> links) {}
+    private record Entered(String gate, boolean old, long gaps, List<Link> links) {}
 
     private record Link(int link, boolean open, boolean alone, List<Epoch> epochs) {}
 
@@ -38,7 +38,7 @@ record PostgresSession(Connection connection) {
             entered.links().stream()
                     .filter(link -> !link.alone())
                     .forEach(link -> mirrored.put(link.link(), link.epochs()));
-            run("BEGIN");
+            run("BEGIN; LOCK " + entered.gate() + " IN ROW EXCLUSIVE MODE");
             String found = write(work);
             long id = Long.parseLong(one("SELECT coalesce(pg_current_xact_id_if_assigned()::text, '0')"));
             transaction = new Server.Transaction(mirrored, id, found);

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 final class HeldSession implements AutoCloseable {
     private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
 
+    private static final String GATE =
+            "SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^switchbackgate_'";
+
     private final Connection connection;
     private final IntFunction<Side> oldSides;
     private final String gaps;
@@ -34,6 +37,7 @@ final class HeldSession implements AutoCloseable {
         pass = store.texts(NAMES.fill("SELECT pass FROM ${move}.pass")).getFirst();
         this.connection = connection;
         run("BEGIN; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = " + Fixtures.DATASET);
+        run("LOCK %s.gate IN ROW EXCLUSIVE MODE".formatted(store.texts(GATE).getFirst()));
     }
 
     HeldSession run(String sql) throws SQLException {

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Seals.Unfinished;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -91,6 +92,33 @@ class SealTest {
             assertFails("0A000", () -> session.run("UPDATE accounts SET balance = 5 WHERE id = 2"));
         }
         assertBothHold("0", "0", "0");
+    }
+
+    @Test
+    void norOneOfAProcedureThatClosesTheCursor() throws SQLException {
+        try (HeldSession session = begin("COMMIT")) {
+            session.run("SET switchback.port = on; SET switchback.dataset = " + Fixtures.DATASET);
+
+            assertFails(
+                    "0A000",
+                    () -> session.run(
+                            "DO $$ BEGIN UPDATE accounts SET balance = 5; EXECUTE 'CLOSE ALL'; COMMIT; END $$"));
+        }
+        assertBothHold("0", "0", "0");
+    }
+
+    @Test
+    void noHeldCursorIsLeftToFailAfterTheLanding() throws SQLException {
+        String declare = "DECLARE kept CURSOR WITH HOLD FOR SELECT 1 / (n - %d) FROM generate_series(1, 5) n;";
+        assertFails("0A000", () -> commit(declare.formatted(3) + "UPDATE accounts SET balance = 5"));
+        assertBothHold("0", "0", "0");
+
+        Connection withAnEarlierCursor = next.connectClerk();
+        Database.execute(withAnEarlierCursor, declare.formatted(9));
+        try (HeldSession session = rig.begin(withAnEarlierCursor, "UPDATE accounts SET balance = 5")) {
+            session.commit();
+        }
+        assertBothHold("5", "5", "5");
     }
 
     @Test
@@ -240,14 +268,13 @@ class SealTest {
     void whatCannotBePreparedIsHeldOrElseRefusedBeforeItLands() throws SQLException {
         for (String part : List.of(
                 "NOTIFY changed",
-                "CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text); INSERT INTO staged DEFAULT VALUES",
-                "DECLARE kept CURSOR WITH HOLD FOR TABLE accounts")) {
+                "CREATE TEMPORARY TABLE staged (id serial PRIMARY KEY, note text); INSERT INTO staged DEFAULT VALUES")) {
             commit("UPDATE accounts SET balance = balance + 1;" + part);
             assertFails(
                     "0A000",
                     () -> commit("UPDATE accounts SET balance = 99; INSERT INTO letters VALUES ('no');" + part));
         }
-        assertBothHold("3", "3", "3");
+        assertBothHold("2", "2", "2");
         assertThat(states()).isEmpty();
     }
 

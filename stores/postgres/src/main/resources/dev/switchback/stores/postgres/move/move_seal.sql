@@ -17,6 +17,14 @@ BEGIN
                            pg_catalog.set_config('idle_in_transaction_session_timeout', '${holdMillis}', true));
 END $switchback$;
 
+CREATE FUNCTION ${code}.holds_gate() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_locks l, LATERAL (SELECT relname, relnamespace FROM pg_class WHERE oid = l.relation OFFSET 0) c
+    WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relname = 'gate'
+      AND c.relnamespace::regnamespace::text ~ '^"?switchbackgate_');
+END $switchback$;
+
 -- Notes the keys for the seal. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a
 -- deferred trigger. Only the seal closes it.
 CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -40,18 +48,26 @@ BEGIN
   END LOOP;
   IF _link IS NOT NULL AND coalesce(current_setting(${held}, true), '') = '' THEN
     IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
+      -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
+      IF ${code}.is_port() AND NOT ${code}.holds_gate() THEN
+        _ignored := ${code}.refuse_unsealed();
+      END IF;
       EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
     END IF;
   END IF;
 END $switchback$;
 
--- Another dataset's would go off at the commit, after this one's records have landed.
+-- Any other held cursor of this transaction's would be run at the commit, and could fail after the records have landed.
 CREATE FUNCTION ${code}.close_guard() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _cursor text;
 BEGIN
-  FOR _cursor IN SELECT name FROM pg_cursors WHERE starts_with(name, ${anyGuard}) LOOP
-    IF _cursor <> ${guard} THEN
+  FOR _cursor IN SELECT name FROM pg_cursors
+                 WHERE starts_with(name, ${anyGuard}) OR is_holdable AND creation_time >= now() LOOP
+    IF NOT starts_with(_cursor, ${anyGuard}) THEN
+      RAISE feature_not_supported USING HINT = 'Close the cursor first, or declare it in another transaction.',
+        MESSAGE = 'switchback: until contract, a transaction that writes the dataset may keep no new cursor WITH HOLD';
+    ELSIF _cursor <> ${guard} THEN
       RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
         MESSAGE = 'switchback: until contract, one transaction may not write two datasets that have moved here';
     END IF;
