@@ -258,3 +258,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [Transactions were cut by size](transactions-cut-by-size.md) | fixed |
 |  | [After a move's cutover, an undone write was heard, read or kept in part](../sealing-a-commit.md) | fixed |
 |  | [A batch that was run again wrote nothing, and succeeded](batch-dropped-at-retry.md) | fixed |
+|  | [An added column kept a lost row from coming back](added-column-kept-a-row-out.md) | fixed in part |

@@ -1,5 +1,5 @@
 # A move's old tables answered privileged roles with stale rows
-Status: fixed for queries; `COPY table TO` by those roles is left. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
+Status: fixed, but for a superuser's `COPY table TO`. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
 
 ## Cause
 [The earlier fix](old-store-stale-at-contract.md) revoked `SELECT`, which binds neither a superuser nor `pg_read_all_data`, and the owner only late. The drop came last, and a backup could hold it up for hours.
@@ -17,9 +17,18 @@ While both stores are still written, contract takes the tables' exclusive lock f
 then left no way on; `--leave-old-store` now gives one. A link that is not being served does not wait, or a backup would prolong its outage.
 The shutter lets our agents, foreign keys' checks and `ANALYZE` pass. The two steps that shut the owner out and let it in again are deleted.
 
+## `COPY`
+`COPY` of a whole table plans nothing, so it passed the shutter. That was a step back for the owner, who used to be refused once the drop had been held up.
+PostgreSQL turns it into a query for any role that row security binds. So the same step now forces row security on each table and partition, with a policy
+that lets every row through. Our own functions already accept such a policy. It takes the exclusive lock, which contract holds at that moment anyway.
+
+Reasoned and not built: a view under the table's name, which no role can `COPY`, but our landings need `ctid` and our checks the table's own catalog rows;
+and the owner's late `REVOKE` again, which binds neither `pg_read_all_data` nor the owner before the drop's first try.
+
 ## Left
-`COPY` of a whole table plans nothing. Roles that read by a grant still lose it. The owner, superusers and `pg_read_all_data` can dump the last rows until the drop, which now follows within moments.
-The owner's `COPY` used to be refused once the drop had been held up. The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release.
+A superuser and a role with `BYPASSRLS` can dump the last rows until the drop (`contract-superuser-copies-stale-rows`). Only another name for the table would stop them.
+So can the owner of a table with a restrictive policy, which would hide rows from us if it were forced.
+The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release. It passes on 15 and 18.
 
 ## Test
-`LongTransactionTest.theOldTablesAreWrittenForAsLongAsATransactionReadsThem` and `theOldTablesCannotBeReadOnceTheNewStoreServesAlone`.
+`LongTransactionTest.theOldTablesAreWrittenForAsLongAsATransactionReadsThem` and `theOldTablesCannotBeReadOnceTheNewStoreServesAlone`. `OldReadersTest`, with two links and a partition.

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
@@ -9,15 +10,20 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is acknowledged in a column that was added during a move outlasts that store's disk, with no amend in between. */
 class AddedValuesTest {
     private static final String SCHEMA = """
             CREATE TABLE boxes (id integer PRIMARY KEY, weight integer);
-            CREATE TABLE parts (box integer REFERENCES boxes, n integer, PRIMARY KEY (box, n));
+            CREATE TABLE parts (box integer REFERENCES boxes INITIALLY DEFERRED, n integer, PRIMARY KEY (box, n));
             INSERT INTO boxes VALUES (1, 0), (2, 0); INSERT INTO parts VALUES (1, 1), (1, 2)""";
     private static final String ADD =
             "ALTER TABLE boxes ADD \"Colour's\" text DEFAULT 'grey'; ALTER TABLE parts ADD ratio float8[]";
+    private static final String ADD_AS_DJANGO_DOES =
+            "ALTER TABLE boxes ADD colour text NOT NULL DEFAULT 'grey'; ALTER TABLE boxes ALTER colour DROP DEFAULT";
+    private static final String INSERT =
+            "INSERT INTO boxes VALUES (3, 0, 'red'), (4, 0, 'blue'); INSERT INTO parts VALUES (3, 1)";
     private static final String WRITE = """
             UPDATE boxes SET weight = 9, "Colour's" = CASE id WHEN 1 THEN 'red "é"' END;
             UPDATE parts SET ratio = '{0.1234567890123456,NaN}' WHERE n = 2; INSERT INTO parts VALUES (2, 1, '{}')""";
@@ -61,6 +67,53 @@ class AddedValuesTest {
             assertThat(rig.amend().records().toString())
                     .contains("blue", "0.1234567890123456")
                     .doesNotContain("red");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLostRowComesBackThoughItsColumnHasNoDefault(boolean inOld) throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database store = inOld ? rig.old : rig.cutOver().next.getFirst();
+            store.alter(ADD_AS_DJANGO_DOES);
+            Database.Backup backup = rig.backUp(store);
+            Rig.served(rig.wrapped(INSERT));
+            var written = store.texts(ROWS);
+
+            rig.restore(backup);
+
+            assertThat(store.texts(ROWS)).isEqualTo(written);
+            assertThatThrownBy(() -> store.alter("INSERT INTO boxes VALUES (5, 0)"))
+                    .hasMessageContaining("not-null");
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseCommitWasLost() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            Database store = rig.next.getFirst();
+            store.alter(ADD_AS_DJANGO_DOES);
+
+            rig.lose(INSERT);
+            rig.rollBack();
+
+            assertThat(store.texts(ROWS)).contains("(3,0,red)", "(4,0,blue)");
+        }
+    }
+
+    @Test
+    void aValueThatNoUpdateCanGiveIsSavedAndHoldsUpNoReadmit() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD ticket integer GENERATED ALWAYS AS IDENTITY");
+            Database.Backup backup = rig.backUp(rig.old);
+            Rig.served(rig.wrapped("INSERT INTO boxes OVERRIDING SYSTEM VALUE VALUES (3, 0, 777)"));
+
+            rig.restore(backup);
+
+            assertThat(rig.old.texts("SELECT id FROM boxes")).contains("3");
+            assertThat(rig.old.texts(
+                            "SELECT rows FROM " + Names.of(Fixtures.DATASET).state() + ".repairs"))
+                    .anyMatch(saved -> saved.contains("777"));
         }
     }
 

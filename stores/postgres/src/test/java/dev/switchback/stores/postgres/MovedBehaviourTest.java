@@ -28,6 +28,10 @@ class MovedBehaviourTest {
                 "ALTER TABLE things ALTER number SET DEFAULT nextval('counter'), ADD shown text GENERATED ALWAYS AS (lpad(number::text, 6, '0')) STORED",
                 "ALTER SEQUENCE counter OWNED BY things.code",
                 "NEW.number := nextval('counter'); NEW.code := lpad(NEW.number::text, 6, '0')",
+                "NEW.number := nextval('counter'); UPDATE things SET code = lpad(NEW.number::text, 6, '0') WHERE id = NEW.id",
+                "NEW.number := nextval('counter'); UPDATE things SET code = to_char(number, 'FM000000') WHERE id = NEW.id",
+                "NEW.number := nextval('counter'); SELECT right('00000' || NEW.number, 6) INTO NEW.code",
+                "NEW.number := nextval('counter'); NEW.code := NEW.number % 1000000",
                 "NEW.code := formatted(nextval('counter'))",
                 "NEW.code := to_char(now(), 'YY') || lpad(currval('counter')::text, 6, '0')",
                 "NEW.code := right('000000' || nextval('public.counter'), 6)",
@@ -66,6 +70,7 @@ class MovedBehaviourTest {
             strings = {
                 "NEW.number := nextval('counter')",
                 "IF NEW.number IS NULL THEN SELECT nextval('\"counter\"'::regclass) INTO new.\"number\"; END IF",
+                "NEW.number := nextval('counter'); UPDATE things SET code = to_char(now(), 'YY') WHERE number = NEW.number",
                 "NEW.number = coalesce(NEW.number, nextval('counter'))"
             })
     void theBlockFitsAColumnThatATriggerFills(String statement) throws SQLException {

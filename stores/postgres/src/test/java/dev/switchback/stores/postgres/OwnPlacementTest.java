@@ -67,6 +67,9 @@ class OwnPlacementTest {
                 PERFORM FROM things WHERE id = NEW.thing_id AND EXISTS (SELECT FROM parts p WHERE added.thing_id = NEW.thing_id)
                 INSERT INTO things (id) VALUES (NEW.thing_id), (NEW.donor)
                 INSERT INTO parts (id, thing_id) VALUES (NEW.donor, NEW.thing_id) ON CONFLICT (id) DO UPDATE SET price = 1
+                FOR r IN SELECT * FROM things LOOP UPDATE things SET total = total + r.total WHERE id = NEW.thing_id; END LOOP
+                IF count(*) > 9 FROM parts THEN DELETE FROM parts WHERE thing_id = NEW.thing_id; END IF
+                DO $do$ BEGIN EXECUTE 'TABLE thi' || 'ngs'; END $do$
                 PERFORM query_to_xml('TABLE things', true, true, '')
                 PERFORM add_up(NEW.donor)""")).isEmpty();
     }
@@ -76,6 +79,7 @@ class OwnPlacementTest {
         assertThat(judgedOtherwise(false, """
                 UPDATE things AS t SET total = CASE WHEN NEW.price > 0 THEN 1 ELSE 0 END WHERE NEW.thing_id = t.id
                 NEW.price := NEW.price + 1
+                IF NEW.price < 0 THEN RAISE 'cannot execute this order'; END IF
                 UPDATE public.parts SET price = 0 WHERE thing_id = NEW.thing_id AND id = NEW.id
                 UPDATE parts SET price = 0 WHERE id = NEW.id
                 UPDATE things SET total = (SELECT sum(price) FROM parts WHERE thing_id = NEW.thing_id) WHERE id = NEW.thing_id
@@ -84,6 +88,17 @@ class OwnPlacementTest {
                 DELETE FROM parts WHERE parts.thing_id = OLD.thing_id
                 INSERT INTO things (boss, id) VALUES (1, NEW.thing_id) ON CONFLICT (id) DO UPDATE SET total = things.total + 1
                 DECLARE p parts%ROWTYPE; t things.total%TYPE; BEGIN NULL; END""")).isEmpty();
+    }
+
+    @Test
+    void aUniqueValueThatIsYetToBeStoredMayBeAnotherRecords() throws SQLException {
+        String replacing = """
+                CREATE FUNCTION replace_part() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN DELETE FROM parts WHERE id = NEW.id; RETURN NEW; END';
+                CREATE TRIGGER replaces BEFORE INSERT ON parts FOR EACH ROW EXECUTE FUNCTION replace_part()""";
+        try (PlanningRig rig = new PlanningRig(spec("").put("setup", replacing))) {
+            assertThat(rig.plan().design().noCanary()).asString().contains("replaces");
+        }
     }
 
     @Test

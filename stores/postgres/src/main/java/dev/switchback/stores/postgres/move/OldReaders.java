@@ -14,11 +14,11 @@ record OldReaders(Site site) {
 
     /** With an {@code attempt}, it first waits for those who are reading: a transaction that holds a table may not notice. */
     void shutOut(LayoutId move, @Nullable LockAttempt attempt) {
-        Scope scope = site.names().scope();
+        Scope scope = site.names().scope().with("tables", site.names().scope().render("move/move_readers#tables"));
         String isOpen = scope.render("move/move_readers#is_open");
         String shutting = Shelf.ifAllowed(scope.with("layout", move)
                 .with("isOpen", isOpen)
-                .with("tables", scope.render("move/move_readers#tables"))
+                .with("binding", scope.render("move/move_readers#binding"))
                 .with("shutter", Sql.literal(scope.render("move/move_readers#shutter")))
                 .render("move/move_readers#shut_out"));
         site.installed()

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param placements the placement column of each of the dataset's tables
  */
 record OwnPlacement(Definitions definitions, Map<String, String> placements) {
+    private static final List<String> ROWS = List.of("new", "old");
     private static final String[] AFTER_A_CONDITION = {
         "group", "order", "limit", "for", "into", "returning", "union", "loop"
     };
@@ -58,30 +59,28 @@ record OwnPlacement(Definitions definitions, Map<String, String> placements) {
                         .flatMap(Phrase::withInner)
                         .allMatch(query -> placements.keySet().stream()
                                 .allMatch(table -> query.placesOf(Phrase.lastName(table))
-                                        .allMatch(place -> isTied(
-                                                query,
-                                                place,
-                                                table,
-                                                text.trigger().table()))));
+                                        .allMatch(place -> isTied(query, place, table, text.trigger()))));
     }
 
-    /** By the placement column or, in the trigger's own table, by a unique one. */
-    private boolean isTied(Phrase query, int place, String table, String home) {
+    /** By the placement column or, in the trigger's own table, by a unique one, whose new value is its own once stored. */
+    private boolean isTied(Phrase query, int place, String table, Attachment trigger) {
+        String home = trigger.table();
+        List<String> stored = Phrase.statements(trigger.sql()).getFirst().at(3).is("before") ? List.of("old") : ROWS;
         String column = Objects.requireNonNull(placements.get(table));
-        return new Use(query, place, column, Objects.requireNonNull(placements.get(home))).isTied(column)
+        return new Use(query, place, column, Objects.requireNonNull(placements.get(home)), ROWS).isTied(column)
                 || (table.equals(home)
                         && definitions.attachments(home).stream()
                                 .filter(Attachment::isUniqueOnOneColumn)
                                 .map(rule -> rule.key().getFirst())
-                                .anyMatch(unique -> new Use(query, place, unique, unique).isTied(column)));
+                                .anyMatch(unique -> new Use(query, place, unique, unique, stored).isTied(column)));
     }
 
     private static boolean isTriggerFunction(Definition function) {
         return Objects.toString(function.sql(), "").contains("\n RETURNS trigger\n");
     }
 
-    /** A table's name at that place of a query. Its {@code column} must be the trigger's row's {@code field}. */
-    private record Use(Phrase query, int place, String column, String field) {
+    /** A table's name at that place of a query. Its {@code column} must be the {@code field} of one of those {@code rows}. */
+    private record Use(Phrase query, int place, String column, String field, List<String> rows) {
         boolean isTied(String placement) {
             int lead = query.at(place - 1).is(".") ? place - 3 : place - 1;
             boolean isNoTable = query.at(place + 1).is(".", "%")
@@ -115,7 +114,10 @@ record OwnPlacement(Definitions definitions, Map<String, String> placements) {
             return between.placesOf(anotherTable, "join", "using", "select")
                             .findAny()
                             .isEmpty()
-                    && between.from(0, "set").placesOf("(").findAny().isEmpty()
+                    && between.from(0, "set")
+                            .placesOf("(", "loop", "then")
+                            .findAny()
+                            .isEmpty()
                     && condition.placesOf("or", "case", "between").findAny().isEmpty()
                     && condition.parts("and").stream()
                             .map(each -> each.parts("="))
@@ -135,8 +137,7 @@ record OwnPlacement(Definitions definitions, Map<String, String> placements) {
         }
 
         private boolean isOwn(Phrase value) {
-            return value.is("new", ".", field)
-                    || value.is("old", ".", field)
+            return rows.stream().anyMatch(row -> value.is(row, ".", field))
                     || (value.is("coalesce", "(")
                             && value.at(1).inside().items().stream().allMatch(this::isOwn));
         }

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.Phrase;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import java.util.List;
 import java.util.Objects;
@@ -18,8 +19,9 @@ import java.util.stream.Stream;
  * @param reached those, and whatever they name at any depth
  */
 record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> reached) {
-    private static final Set<String> RUNNING_TEXT =
-            Set.of("execute", "query_to_xml", "ts_stat", "ts_rewrite", "dblink", "dblink_exec", "crosstab");
+    private static final String[] RUNNING_TEXT = {
+        "execute", "query_to_xml", "ts_stat", "ts_rewrite", "dblink", "dblink_exec", "crosstab"
+    };
     private static final Pattern KNOWN_LANGUAGE = Pattern.compile("(?m)^ LANGUAGE (sql|plpgsql|c|internal)$");
 
     /** Its own table is among its needs if it has a condition, which reads only the row. */
@@ -32,7 +34,9 @@ record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> rea
 
     /** Whether it may use tables that it does not name. */
     boolean isOpaque() {
-        return names(RUNNING_TEXT)
+        return bodies().flatMap(body -> Phrase.statements(body).stream())
+                        .flatMap(Phrase::withInner)
+                        .anyMatch(TriggerText::runsText)
                 || reached.stream()
                         .filter(each -> each.body() != null && each.sql() != null)
                         .anyMatch(each -> !KNOWN_LANGUAGE
@@ -41,10 +45,18 @@ record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> rea
     }
 
     boolean names(Set<String> words) {
-        return reached.stream()
-                .flatMap(each -> Stream.ofNullable(each.body()))
-                .flatMap(body -> SqlText.mentions(body).stream())
+        return bodies().flatMap(body -> SqlText.mentions(body).stream())
                 .anyMatch(mention -> words.contains(mention.name()));
+    }
+
+    private Stream<String> bodies() {
+        return reached.stream().flatMap(each -> Stream.ofNullable(each.body()));
+    }
+
+    /** Those words count only outside strings, since messages have them too. */
+    private static boolean runsText(Phrase phrase) {
+        return phrase.placesOf(RUNNING_TEXT).findAny().isPresent()
+                || phrase.placesOf("do").anyMatch(place -> !phrase.at(place + 1).is("nothing", "update"));
     }
 
     Stream<Definition> tablesAndViews() {

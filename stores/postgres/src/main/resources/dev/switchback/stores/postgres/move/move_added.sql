@@ -80,6 +80,40 @@ CREATE FUNCTION ${code}.unfit_keys(_parcel ${code}.parcel) RETURNS ${code}.key[]
               ELSE _parcel.unfit END::${code}.key[]
 $switchback$;
 
+CREATE FUNCTION ${code}.additions_in(_parcel ${code}.parcel) RETURNS SETOF ${code}.addition LANGUAGE sql STABLE
+AS $switchback$
+  SELECT * FROM unnest(CASE WHEN starts_with(_parcel.unfit, '+')
+                            THEN (substr(_parcel.unfit, 2)::text[])[2]::${code}.addition[] END)
+$switchback$;
+
+-- A landing names no added column, so one that is NOT NULL with no default would keep a lost row from coming back.
+-- This makes a returned value its default, and gives the statements that undo that before the transaction ends.
+CREATE FUNCTION ${code}.lend_defaults(_parcel ${code}.parcel) RETURNS text LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _lost record;
+  _altering text;
+  _is_here boolean;
+  _undoing text := '';
+BEGIN
+  FOR _lost IN
+    SELECT attrelid::regclass AS relation, attname, r -> 'values' ->> attname AS value,
+           (SELECT string_agg(format('%I = %L', key, value), ' AND ') FROM jsonb_each_text(r -> 'identity')) AS same_row
+    FROM ${code}.additions_in(_parcel) a, jsonb_array_elements(a.rows) r, ${code}.added_columns c
+    JOIN pg_attribute ON attrelid = to_regclass(c.relation) AND attname = c.name
+    WHERE r -> 'returned' IS NOT NULL AND c.relation = r ->> 'relation' AND r -> 'values' ->> attname IS NOT NULL
+      AND attnotnull AND NOT atthasdef AND attidentity = ''
+  LOOP
+    _altering := format('ALTER TABLE %s ALTER %I ', _lost.relation, _lost.attname);
+    CONTINUE WHEN strpos(_undoing, _altering) > 0;
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', _lost.relation, _lost.same_row) INTO _is_here;
+    IF NOT _is_here THEN
+      EXECUTE _altering || format('SET DEFAULT %L', _lost.value);
+      _undoing := _undoing || _altering || 'DROP DEFAULT;';
+    END IF;
+  END LOOP;
+  RETURN _undoing;
+END $switchback$;
+
 -- Gives one row its values, if its table has all of those columns, and says whether it has. It is part of a landing, so
 -- neither our triggers nor those that both stores have fire. Unless _overwrites, a column gets a value only if it has
 -- none of its own.
@@ -113,7 +147,7 @@ ${beginStoring}
 ${endStoring}
   END IF;
   RETURN _known;
-EXCEPTION WHEN ${dataErrors} THEN
+EXCEPTION WHEN ${dataErrors} OR generated_always THEN
   RETURN false;
 END $switchback$;
 
@@ -134,8 +168,7 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
-  FOR _sent IN SELECT key, counter, rows
-               FROM unnest((substr(_parcel.unfit, 2)::text[])[2]::${code}.addition[]) a JOIN unnest(_items) i USING (key) LOOP
+  FOR _sent IN SELECT key, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
     _kept := '[]';
     FOR _row IN SELECT jsonb_array_elements(_sent.rows) LOOP
       IF _row -> 'returned' IS NULL THEN

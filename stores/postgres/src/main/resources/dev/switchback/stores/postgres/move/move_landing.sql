@@ -245,6 +245,7 @@ LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _items ${code}.item[];
+  _undoing text;
 BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
@@ -269,7 +270,11 @@ BEGIN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
+    _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_defaults(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
+    IF _undoing <> '' THEN
+      EXECUTE _undoing;
+    END IF;
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_items) WHERE unfit) THEN
       -- A record that could not be read is kept as it came, since this is its second copy.
       UPDATE ${move}.misfits t SET record = sent.written

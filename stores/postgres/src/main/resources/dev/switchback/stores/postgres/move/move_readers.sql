@@ -1,7 +1,8 @@
 -- The end of plain SQL's reads in a move's old store.
 
 -- name: shut_out
--- It waits for no reader. COPY of a whole table plans nothing, and so passes the shutter: the REVOKE is for that.
+-- It waits for no reader. COPY of a whole table plans nothing, and so passes the shutter, unless row security binds
+-- its role. So that is put on, with a policy that hides nothing. The REVOKE is for a table that a reader holds.
 -- The owner keeps its right, because foreign keys are checked with it, and other links may still land records.
 DECLARE
   _changed json;
@@ -29,9 +30,18 @@ BEGIN
   LOOP
     EXECUTE _statement;
   END LOOP;
+  FOR _statement IN ${binding} LOOP
+    BEGIN
+      EXECUTE _statement;
+    EXCEPTION WHEN lock_not_available THEN
+      NULL;
+    END;
+  END LOOP;
   -- Any other change that the new store lacks must still stop the drop.
   PERFORM ${code}.agree(json_agg(r))
-  FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind IN ('rights for', 'statistics object')
+  FROM (SELECT holder, kind, name FROM ${code}.redefined
+        WHERE kind IN ('rights for', 'statistics object', 'row security', 'blind spots')
+           OR (kind, name) = ('policy', 'switchback_moved')
         EXCEPT SELECT * FROM json_to_recordset(_changed) k(holder text, kind text, name text)) r;
 END;
 
@@ -40,6 +50,15 @@ SELECT c.oid::regclass AS id
 FROM ${state}.state s, unnest(s.tables) name,
      LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id) JOIN pg_class c ON c.oid = t.id
 WHERE pg_has_role(c.relowner, 'USAGE')
+
+-- name: binding
+-- A restrictive policy would hide rows from us too, so the owner of such a table stays unbound.
+SELECT format('LOCK ONLY %1$s NOWAIT; CREATE POLICY switchback_moved ON %1$s TO %2$s USING (true);
+               ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, %3$s FORCE ROW LEVEL SECURITY',
+              id, CASE WHEN relrowsecurity THEN relowner::regrole::text ELSE 'PUBLIC' END,
+              (SELECT 'NO' FROM pg_policy WHERE polrelid = id AND NOT polpermissive LIMIT 1))
+FROM (${tables}) t JOIN pg_class c ON c.oid = t.id
+WHERE relkind = 'r' AND NOT (relrowsecurity AND relforcerowsecurity)
 
 -- name: shutter
 -- Whoever plans a query of a table first works out the constant expressions of its statistics objects, a superuser too.

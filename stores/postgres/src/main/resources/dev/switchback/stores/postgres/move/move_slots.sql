@@ -145,6 +145,7 @@ RETURNS text LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchbac
 DECLARE
   _items ${code}.item[];
   _reason text;
+  _undoing text;
 BEGIN
   IF NOT ${code}.lock_lost(_link, _run, _xid, _number) THEN
     RETURN NULL;
@@ -155,7 +156,9 @@ BEGIN
                     SELECT FROM ${state}.versions t
                     WHERE ${versionMatches}
                       AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
+  _undoing := ${code}.lend_defaults(_parcel);
   _reason := CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
+  EXECUTE _undoing;
   PERFORM ${code}.keep_added(_parcel, _items) WHERE _reason IS NULL;
   RETURN _reason;
 END $switchback$;

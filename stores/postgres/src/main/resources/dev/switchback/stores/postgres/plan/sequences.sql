@@ -56,6 +56,12 @@ found(class, id, part) AS (
                       '(?i)(?:;|\m(?:begin|then|else|loop))\s*(?:--[^\n]*\n\s*)*new\.\S+\s*:?=([^;]*\([^;]*)', 'g') m
   WHERE m[1] ~* ('\mnew\."?' || regexp_replace(attname, '(\W)', '\\\1', 'g') || '\M')
   UNION
+  -- Any other statement of a trigger that cuts or folds that column, such as an UPDATE after the insert.
+  SELECT p.tableoid, p.oid, 0 FROM drawn JOIN pg_trigger ON tgrelid = attrelid JOIN pg_proc p ON p.oid = tgfoid,
+       concat('"?\m', regexp_replace(attname, '(\W)', '\\\1', 'g'), '\M"?') word
+  WHERE p.prosrc ~* ('\m([lr]pad|left|right|substr|substring|to_char|mod)\s*\(([^;)]|\([^;()]*\))*' || word)
+     OR p.prosrc ~* ('\mnew\.' || word || '\s*(%|&|::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
+  UNION
   SELECT p.tableoid, p.oid, 0 FROM s, pg_proc p
   WHERE p.oid >= 16384 AND strpos(lower(p.prosrc), lower(s.relname)) > 0
     AND regexp_replace(regexp_replace(p.prosrc, ${assignment}, ';', 'g'), '\mperform\s+nextval\s*\([^()]*\)\s*;', ';', 'gi')

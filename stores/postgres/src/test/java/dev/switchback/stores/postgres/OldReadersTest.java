@@ -1,0 +1,48 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Placement;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dump of a move's old tables, between contract and their drop. It copies them whole, which is no query. */
+class OldReadersTest {
+    private static final String SCHEMA = """
+            CREATE TABLE boxes (id integer PRIMARY KEY, note text);
+            CREATE TABLE parts (box integer REFERENCES boxes, n integer, PRIMARY KEY (box, n)) PARTITION BY LIST (n);
+            CREATE TABLE first_parts PARTITION OF parts FOR VALUES IN (1);
+            INSERT INTO boxes SELECT generate_series(1, 8); INSERT INTO parts SELECT id, 1 FROM boxes;
+            """;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON boxes USING (id = 1)"})
+    void failsForTheOwnerAndForARoleThatReadsAllData(String security) throws SQLException {
+        try (MoveRig rig =
+                new MoveRig(SCHEMA + security, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}"))) {
+            rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
+                    .fill()
+                    .cutOver()
+                    .beginContract()
+                    .awaitFacts(facts -> facts.move().alone());
+
+            for (String table : List.of("boxes", "first_parts")) {
+                String dump = " COPY " + table + " TO STDOUT";
+                assertThatThrownBy(() -> rig.old.alter(dump)).hasMessageContaining("moved to another store");
+                assertThatThrownBy(() -> rig.old.alterAsSuperuser("SET ROLE pg_read_all_data;" + dump))
+                        .hasMessageContaining("moved to another store");
+            }
+            rig.old.alter("SET switchback.stale_reads = on");
+            assertThat(rig.old.texts("SELECT id FROM boxes")).hasSize(8);
+
+            rig.contract();
+            assertThat(rig.old.tables()).isEmpty();
+            assertThat(rig.records()).hasSize(8);
+        }
+    }
+}
