@@ -13,10 +13,12 @@ import javax.sql.DataSource;
 
 /** The settings of both programs, from environment variables. */
 final class Environment {
-    private static final int MOST_CONNECTIONS = 16;
-    private static final int IDLE_CONNECTIONS = 2;
-    private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
-    private static final String REPLY_TIMEOUT_SECONDS = "10";
+    private static final int MOST_CONNECTIONS = 20;
+    private static final int IDLE_CONNECTIONS = 5;
+    private static final int CONNECTION_TIMEOUT_MILLIS = 3000;
+
+    /** Longer than the port waits for a store, since its answer says that nothing was done. */
+    private static final String REPLY_TIMEOUT_SECONDS = "20";
 
     private Environment() {}
 
