@@ -12,6 +12,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.DirectSql;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,16 +85,33 @@ final class Reattachments {
                 epoch,
                 ShardBlockers.names(held) + ": the old server may lack writes that store "
                         + migration.plan().store() + " has, and is readmitted first");
-        List<String> lost =
-                dataset.namesOf(link -> Detaches.isHeld(dataset, link) && Detaches.isDetached(dataset, link));
-        if (!lost.isEmpty()) {
+        noteLoss(
+                draft,
+                dataset,
+                epoch,
+                link -> Detaches.isDetached(dataset, link),
+                "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
+                        + " and are lost unless a later disk is restored");
+        if (Suspensions.hasHadOneCopy(draft.state(), dataset)) {
+            noteLoss(
+                    draft,
+                    dataset,
+                    epoch,
+                    link -> !Detaches.isDetached(dataset, link),
+                    "the old server restarted as it was being detached; if it came back from a backup or a standby that"
+                            + " lagged, the writes with one copy that its disk lacks are lost");
+        }
+    }
+
+    private static void noteLoss(Draft draft, Dataset dataset, Epoch epoch, Predicate<Shard> links, String loss) {
+        List<String> names = dataset.namesOf(links.and(link -> Detaches.isHeld(dataset, link)));
+        if (!names.isEmpty()) {
             draft.audit(
                     Draft.CONTROLLER,
                     Suspensions.MAY_BE_LOST,
-                    migration.name(),
+                    dataset.running().name(),
                     epoch,
-                    ShardBlockers.names(lost) + ": the old server came back on a disk from before the detach; the"
-                            + " writes since the detach had one copy, and are lost unless a later disk is restored");
+                    ShardBlockers.names(names) + ": " + loss);
         }
     }
 

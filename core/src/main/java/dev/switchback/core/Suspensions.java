@@ -35,6 +35,7 @@ public final class Suspensions {
     private static final Duration AFTER_A_HUNG_DELIVERY = WhenDown.SUSPEND_AFTER.dividedBy(2);
 
     static final String MAY_BE_LOST = "writes_may_be_lost";
+    private static final String SUSPEND = "suspend";
 
     private Suspensions() {}
 
@@ -76,7 +77,7 @@ public final class Suspensions {
                     dataset,
                     link -> due.links().contains(link.number()) && maySuspend(dataset, link),
                     Suspensions::trustedRunAlone,
-                    "suspend",
+                    SUSPEND,
                     "the new store is out of reach");
         }
     }
@@ -91,7 +92,7 @@ public final class Suspensions {
                                 .equals(Objects.requireNonNull(link.intent().readmit())
                                         .boot()),
                 Suspensions::trustedRunAlone,
-                "suspend",
+                SUSPEND,
                 "the old server has restarted, with all that the new store has");
         Dataset dataset = draft.state().dataset(name);
         Function<Shard, String> seenRuns =
@@ -99,7 +100,7 @@ public final class Suspensions {
         Predicate<Shard> back = link -> readmitsWhileOpen(dataset, link)
                 && isBack(link)
                 && dataset.running().detachAgain() == null;
-        order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
+        order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, SUSPEND, "the new store has restarted");
         order(draft, dataset, back.and(Suspensions::isSuspended), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
     }
@@ -133,9 +134,19 @@ public final class Suspensions {
 
     /** For {@code status}: the latest such restart in this move. */
     static Optional<String> possibleLoss(State state, Dataset dataset) {
+        return latest(state, dataset, MAY_BE_LOST);
+    }
+
+    /** Whether any link of this move has gone on without the new store, other than by its present detach. */
+    static boolean hasHadOneCopy(State state, Dataset dataset) {
+        return dataset.running().move().detachedAt() != null
+                || latest(state, dataset, SUSPEND).isPresent();
+    }
+
+    private static Optional<String> latest(State state, Dataset dataset, String action) {
         Migration migration = dataset.running();
         return state.audit().changes().reversed().stream()
-                .filter(entry -> entry.action().equals(MAY_BE_LOST)
+                .filter(entry -> entry.action().equals(action)
                         && entry.subject().equals(migration.name())
                         && entry.epoch().value() >= migration.layoutId().value())
                 .findFirst()

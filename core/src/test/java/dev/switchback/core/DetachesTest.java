@@ -235,6 +235,29 @@ class DetachesTest {
     }
 
     @Test
+    void aRestartBeforeADetachIsReportedIsToldIfASuspensionHadLeftWritesWithOneCopy() {
+        MoveScenario move = MoveScenario.verified();
+        move.leave.forEach(move::kill);
+        move.report().hear(Duration.ofSeconds(10)).tick().settle();
+
+        assertThatARestartJustAfterADetachIsTold(move);
+    }
+
+    @Test
+    void soIsOneIfAnEarlierDetachHad() {
+        assertThatARestartJustAfterADetachIsTold(
+                withTheNewStoreDead().run(DETACH).settle().run(START).settle());
+    }
+
+    private static void assertThatARestartJustAfterADetachIsTold(MoveScenario move) {
+        move.run(DETACH).restart(move.main.getFirst()).settle();
+
+        assertThat(move.rules.actions()).containsSubsequence("detach_lifted", "writes_may_be_lost");
+        assertThat(move.status().notes())
+                .anyMatch(note -> note.contains("main-0→leave-0") && note.contains("are lost"));
+    }
+
+    @Test
     void startKeepsAStoreAttachedWhoseDetachWasLifted() {
         MoveScenario move = withTheNewStoreDead().run(DETACH);
         move.restart(move.main.getFirst()).settle().run(START);
