@@ -8,6 +8,7 @@ import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -84,22 +85,41 @@ record Arbiter(Ends ends, Epoch epoch) {
             if (!digests.agreeOn(from, chunk)) {
                 digests.unequal(from, chunk.ends()).stream()
                         .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
-                        .forEach(keys -> forEachDifference(keys, action));
+                        .forEach(keys -> forEachDifference(ends.old(), keys, action));
             }
+            ends.next().ranges().misfits(from, chunk.ends()).stream()
+                    .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                    .forEach(keys -> forEachDifferentMisfit(keys, action));
             from = chunk.ends();
         } while (!Objects.equals(from, span.upto()));
     }
 
-    private void forEachDifference(List<List<String>> suspects, Consumer<List<List<String>>> action) {
-        for (Parcel parcel : ends.old().ranges().parcels(suspects)) {
-            List<List<String>> keys = ends.next().ranges().compare(parcel).stream()
-                    .filter(Ranges.Comparison::differsAtOneVersion)
-                    .map(Ranges.Comparison::key)
-                    .toList();
+    /**
+     * A misfit has no rows in the new store, so the old one judges the record that is kept there. It passes over one that its own
+     * rows do not give back, which would differ though nothing had changed.
+     */
+    private void forEachDifferentMisfit(List<List<String>> misfits, Consumer<List<List<String>>> action) {
+        Ranges old = ends.old().ranges();
+        for (Parcel parcel : old.parcels(misfits)) {
+            List<List<String>> whole = keysOf(old.compare(parcel), itself -> itself.kind() == null);
+            if (!whole.isEmpty()) {
+                forEachDifference(ends.next(), whole, action);
+            }
+        }
+    }
+
+    private void forEachDifference(End sender, List<List<String>> suspects, Consumer<List<List<String>>> action) {
+        for (Parcel parcel : sender.ranges().parcels(suspects)) {
+            List<List<String>> keys =
+                    keysOf(ends.other(sender).ranges().compare(parcel), Ranges.Comparison::differsAtOneVersion);
             if (!keys.isEmpty()) {
                 action.accept(keys);
             }
         }
+    }
+
+    private static List<List<String>> keysOf(List<Ranges.Comparison> all, Predicate<Ranges.Comparison> wanted) {
+        return all.stream().filter(wanted).map(Ranges.Comparison::key).toList();
     }
 
     private StoreException held(String why) {

@@ -7,6 +7,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.stores.api.Decisions;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
@@ -124,8 +125,19 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
                 : Epoch.NONE;
     }
 
-    /** Sends the new store these records again. */
+    /**
+     * Sends the new store these records again, in the place of those that it keeps at the same version. So none may come from a disk
+     * that has yet to be compared. That is asked after the packing, since a readmit which begins later outdates the parcel's stamps.
+     */
     void retryMisfits(List<List<String>> keys) {
-        old.ranges().parcels(keys).forEach(parcel -> next.side().outbox().land(parcel));
+        for (Parcel parcel : old.ranges().parcels(keys)) {
+            if (old.fences()
+                    .read()
+                    .filter(now -> now.valid() && !now.reconciling())
+                    .isEmpty()) {
+                throw StoreException.notReady(old.name() + " is being readmitted");
+            }
+            next.side().outbox().land(parcel);
+        }
     }
 }

@@ -129,10 +129,10 @@ record MemoryRanges(MemorySide side) implements Ranges {
     }
 
     @Override
-    public List<Comparison> compare(Parcel fromOld) {
+    public List<Comparison> compare(Parcel theirs) {
         side.validLink();
         Disk disk = side.disk();
-        return Cargo.of(fromOld).items().stream()
+        return Cargo.of(theirs).items().stream()
                 .map(item -> new Comparison(
                         key(item.key()),
                         item.version(),

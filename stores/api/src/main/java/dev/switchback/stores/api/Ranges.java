@@ -113,7 +113,7 @@ public interface Ranges {
     /** For one record, or a few that are known to be small. */
     Parcel pack(Collection<List<String>> keys);
 
-    List<Comparison> compare(Parcel fromOld);
+    List<Comparison> compare(Parcel theirs);
 
     /** Keeps a copy of the records' rows, before a repair overwrites them. */
     void saveRows(Collection<List<String>> keys);

@@ -55,6 +55,26 @@ class EarlierDiskTest {
     }
 
     @Test
+    void andSoIsOneWhoseChangedRecordsAreMisfits() throws SQLException {
+        try (MoveRig rig = jobs()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter("""
+                    ALTER TABLE jobs DISABLE TRIGGER USER;
+                    UPDATE jobs SET tries = 7 WHERE id = 1; INSERT INTO jobs VALUES (0, 9);
+                    ALTER TABLE jobs ENABLE TRIGGER USER""");
+            List<String> before = rig.old.rowsOf(TABLES);
+            rig.start().next.getFirst().alter("ALTER TABLE jobs ADD CHECK (tries < 2)");
+            assertThat(rig.fill().awaitMark().awaitFault("misfits").faultyKeys("misfits"))
+                    .containsExactlyInAnyOrder("0", "1", "2");
+
+            rig.restore(backup);
+
+            assertThat(rig.old.rowsOf(TABLES)).containsExactlyInAnyOrderElementsOf(before);
+            assertThat(rig.old.texts(SAVED)).containsExactly("1");
+        }
+    }
+
+    @Test
     void oneOfWhichOnlyAPartCouldBeMendedStaysClosed() throws SQLException {
         try (MoveRig rig = jobs()) {
             Database.Backup backup = rig.backUp(rig.old);

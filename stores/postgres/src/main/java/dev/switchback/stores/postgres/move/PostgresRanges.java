@@ -120,7 +120,7 @@ record PostgresRanges(Site site, int link, Ending ending) implements Ranges {
     }
 
     @Override
-    public List<Comparison> compare(Parcel fromOld) {
+    public List<Comparison> compare(Parcel theirs) {
         return calls().call(
                         "SELECT * FROM ${code}.compare(?, " + Parcels.ARGUMENT + ")",
                         row -> new Comparison(
@@ -129,7 +129,7 @@ record PostgresRanges(Site site, int link, Ending ending) implements Ranges {
                                 Version.parse(row.getString(3)),
                                 row.getString(4)),
                         link,
-                        fromOld);
+                        theirs);
     }
 
     @Override
