@@ -39,4 +39,4 @@ Such a link stays closed for one more pass over its records. That was not timed 
 - The guess was that every deleted row would be saved too. A record that is older than the copy, and missing from it, is already taken for a forgotten delete, and goes unsaved.
 - The check's own set-up demanded that the disk be held at first, and then repeated a `TRUNCATE`. The disk now opens within seconds, mended, so that step is skipped where it has.
 
-Not covered: a record that the new store keeps as a misfit is not compared.
+Misfits were passed over at first, and [are compared now](misfit-lost-to-an-earlier-disk.md).

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Objects;
@@ -60,13 +61,46 @@ record Arbiter(Ends ends, Epoch epoch) {
         }
         abandoned.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).forEach(keys -> {
             next.giveWay(epoch, keys);
-            ends.old().side().journal().disputes().prevail(epoch, keys);
-            ends.old()
-                    .ranges()
-                    .packToReconcile(epoch, keys)
-                    .forEach(ends.next().side().outbox()::land);
+            sendOldsOwn(keys);
         });
         next.forgetAbandoned(epoch, detach);
+    }
+
+    /**
+     * Of the records that the old store is about to be sent, it keeps those whose rows hold more than a record tells, if the new
+     * store has only that same record as a misfit. Verification gave those a version, and landing them would drop the rest. It saves
+     * the rows of the other such records.
+     */
+    void keepUntoldRows(List<List<String>> due) {
+        Ranges old = ends.old().ranges();
+        if (ends.next().ranges().misfitsAfter(null, 1).isEmpty()) {
+            return;
+        }
+        for (Parcel parcel : old.parcels(due)) {
+            for (List<String> key : keysOf(old.compare(parcel), Ranges.Comparison::isUnfit)) {
+                List<List<String>> one = List.of(key);
+                if (isKeptAsAMisfit(one)) {
+                    sendOldsOwn(one);
+                } else {
+                    old.saveRows(one);
+                }
+            }
+        }
+    }
+
+    private boolean isKeptAsAMisfit(List<List<String>> oneUnfit) {
+        Ranges next = ends.next().ranges();
+        Parcel own = ends.old().ranges().pack(oneUnfit);
+        // An agent has room for one read at a time.
+        try (var _ = Room.besideTheLastRead()) {
+            return !next.compare(own).getFirst().isUnfit()
+                    && ends.old().side().journal().disputes().haveSameRecords(own, next.pack(oneUnfit));
+        }
+    }
+
+    private void sendOldsOwn(List<List<String>> keys) {
+        ends.old().side().journal().disputes().prevail(epoch, keys);
+        ends.old().ranges().packToReconcile(epoch, keys).forEach(ends.next().side().outbox()::land);
     }
 
     private void decide(End winner, List<List<String>> keys) {

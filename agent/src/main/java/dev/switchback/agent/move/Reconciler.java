@@ -102,6 +102,9 @@ final class Reconciler {
                 continue;
             }
             ends.next().ranges().voidVerdict();
+            if (to.equals(ends.old())) {
+                new Arbiter(ends, epoch).keepUntoldRows(lost);
+            }
             for (Parcel parcel : from.ranges().packToReconcile(epoch, lost)) {
                 land(to, parcel);
             }

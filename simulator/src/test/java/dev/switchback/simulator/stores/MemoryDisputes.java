@@ -3,6 +3,7 @@ package dev.switchback.simulator.stores;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Disputes;
+import dev.switchback.stores.api.Parcel;
 import java.util.List;
 
 /** Follows move_disputes.sql, for a store that keeps no repairs and owes no values. */
@@ -56,5 +57,14 @@ record MemoryDisputes(MemorySide side) implements Disputes {
     public void forgetAbandoned(Epoch readmit, Epoch detach) {
         side.requireReconciling(readmit);
         side.link().outbox.removeIf(entry -> detach.isAfter(entry.version().epoch()));
+    }
+
+    @Override
+    public boolean haveSameRecords(Parcel one, Parcel other) {
+        return valuesOf(one).equals(valuesOf(other));
+    }
+
+    private static List<?> valuesOf(Parcel parcel) {
+        return Cargo.of(parcel).items().stream().map(item -> item.value()).toList();
     }
 }

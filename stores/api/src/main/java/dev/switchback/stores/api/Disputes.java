@@ -29,4 +29,7 @@ public interface Disputes {
 
     /** For once those records have been replaced. */
     void forgetAbandoned(Epoch readmit, Epoch detach);
+
+    /** For parcels of the same keys, whatever their versions. */
+    boolean haveSameRecords(Parcel one, Parcel other);
 }

@@ -75,6 +75,10 @@ public interface Ranges {
         /** How the kind begins for a record that is on the wrong old shard. */
         private static final String MISPLACED = "misplaced";
 
+        public boolean isUnfit() {
+            return UNFIT.equals(kind);
+        }
+
         /** Whether the stores hold two records under one version, either of which the other could hold. */
         public boolean differsAtOneVersion() {
             return theirs.equals(ours) && kind != null && !kind.equals(UNFIT) && !kind.startsWith(MISPLACED);

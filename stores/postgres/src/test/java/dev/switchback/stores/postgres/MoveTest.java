@@ -157,6 +157,17 @@ class MoveTest {
     }
 
     @Test
+    void anEarlierDiskKeepsSuchRowsThoughTheMisfitsLackThem() throws SQLException {
+        adopt("UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1; DELETE FROM boxes WHERE id = 3");
+        Database.Backup backup = rig.backUp(rig.old);
+        List<String> before = rig.old.rowsOf(TABLES);
+        rig.designingAsAnEarlierRelease().start().fill().awaitMark();
+        assertThat(rig.verify().faultyKeys("misfits")).containsExactly("1", "3");
+
+        assertThat(rig.restore(backup).old.rowsOf(TABLES)).isEqualTo(before);
+    }
+
+    @Test
     void rowsWithNoRootAreMisfitsUntilTheyAreMended() throws SQLException {
         adopt("DELETE FROM boxes WHERE id = 3");
         rig.start().fill().old.write("DELETE FROM boxes WHERE id = 4");

@@ -2,17 +2,20 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Disputes;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 
 /** Runs the statements of move_disputes.sql. */
 record PostgresDisputes(LinkCalls calls) implements Disputes {
     private static final String STATEMENTS = "move/move_disputes#";
+    private static final int RECORDS_PART = 4;
 
     @Override
     public int amendment() {
@@ -56,6 +59,11 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
         during(
                 readmit,
                 (session, scope) -> session.texts(scope.render(STATEMENTS + "forget_abandoned"), detach.value()));
+    }
+
+    @Override
+    public boolean haveSameRecords(Parcel one, Parcel other) {
+        return Objects.equals(one.parts().get(RECORDS_PART), other.parts().get(RECORDS_PART));
     }
 
     private <T> T during(Epoch readmit, BiFunction<Session, Scope, T> work) {
