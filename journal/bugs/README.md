@@ -259,3 +259,6 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [After a move's cutover, an undone write was heard, read or kept in part](../sealing-a-commit.md) | fixed |
 |  | [A batch that was run again wrote nothing, and succeeded](batch-dropped-at-retry.md) | fixed |
 |  | [An added column kept a lost row from coming back](added-column-kept-a-row-out.md) | fixed in part |
+|  | [A restored disk brought back a misfit's earlier record, or lost rows to one](misfit-lost-to-an-earlier-disk.md) | fixed |
+|  | [An amend that added a column to a split never ended](amend-of-a-split-never-ended.md) | fixed |
+|  | [A lifted detach lost writes with one copy, and did not say so](../trials-of-restores.md) | fixed |

@@ -100,7 +100,10 @@ record Arbiter(Ends ends, Epoch epoch) {
 
     private void sendOldsOwn(List<List<String>> keys) {
         ends.old().side().journal().disputes().prevail(epoch, keys);
-        ends.old().ranges().packToReconcile(epoch, keys).forEach(ends.next().side().outbox()::land);
+        ends.old()
+                .ranges()
+                .packToReconcile(epoch, keys)
+                .forEach(ends.next().side().outbox()::land);
     }
 
     private void decide(End winner, List<List<String>> keys) {

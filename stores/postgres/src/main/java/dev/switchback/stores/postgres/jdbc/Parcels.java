@@ -33,6 +33,10 @@ public final class Parcels {
 
     private Parcels() {}
 
+    public static boolean haveSameRecords(Parcel one, Parcel other) {
+        return Objects.equals(one.parts().get(PARTS_OF_VERSIONS), other.parts().get(PARTS_OF_VERSIONS));
+    }
+
     /** The same as {@link #COLUMNS}, for {@link Session#queryWithin}. {@code besides} is a further text that comes with the parcel. */
     public static String columnsIfThereIsRoom(String besides) {
         return columns(ReplyLimit.ifThereIsRoom(

@@ -9,13 +9,11 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 
 /** Runs the statements of move_disputes.sql. */
 record PostgresDisputes(LinkCalls calls) implements Disputes {
     private static final String STATEMENTS = "move/move_disputes#";
-    private static final int RECORDS_PART = 4;
 
     @Override
     public int amendment() {
@@ -63,7 +61,7 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
 
     @Override
     public boolean haveSameRecords(Parcel one, Parcel other) {
-        return Objects.equals(one.parts().get(RECORDS_PART), other.parts().get(RECORDS_PART));
+        return Parcels.haveSameRecords(one, other);
     }
 
     private <T> T during(Epoch readmit, BiFunction<Session, Scope, T> work) {
