@@ -20,8 +20,14 @@ for those fire only if the `MERGE` has such actions too. Releases 15 and 18 agre
 
 Such a row also counts as a change of key, so the guards against cascades in the other layout hold.
 
+## What failed on the way
+At first every `UPDATE` had its moved rows captured twice. `StatementSizeTest` counts versions with counter 1 and found 1 of 600, which looked like lost deletes. Nothing was lost: such a record had counter 2.
+The client's text cannot find every `MERGE`, but with the call stack it can rule one out. So a statement that no function runs, and whose text has neither `merge` nor `execute`, is left to the statement triggers.
+`MovedRowsTest` hides a `MERGE` in a function and in a prepared statement.
+
 ## Cost
-An upsert deletes nothing, so it pays one look at a setting for each row. An `UPDATE` that moves rows has them captured twice, once row by row. Neither was measured.
+An upsert deletes nothing, so it pays one look at a setting for each row. An `UPDATE` that moves rows has them captured twice, once row by row, if a function runs it or its text has
+`merge` or `execute`. Neither was measured.
 The state is a setting. A role that may write the table and clears it in the middle of its own `MERGE` hides that row, until verification names it.
 
 ## Test

@@ -6,7 +6,7 @@
 -- from then on each that arrives. An upsert deletes nothing, and so pays for none.
 --
 -- The setting ${updating} has an entry for each such statement, the innermost first: its table, its depth among
--- triggers, and whether a row has left.
+-- triggers, and whether a row has left, or else that it is a plain UPDATE, which needs no row triggers.
 
 -- name: functions
 CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
@@ -15,12 +15,18 @@ DECLARE
   _entries text := concat(current_setting(${updating}, true));
   _table oid := pg_partition_root(TG_RELID);
   _depth integer := pg_trigger_depth();
+  _callers text;
+  _plain boolean;
 BEGIN
   IF TG_WHEN = 'BEFORE' THEN
-    _entries := format('<%s %s>%s', _table, _depth, _entries);
+    -- No trigger is told whether its statement is a MERGE. It cannot be one if no function runs it, and the client's
+    -- text neither has that word nor runs a prepared statement. Any doubt only has a row captured twice.
+    GET DIAGNOSTICS _callers = PG_CONTEXT;
+    _plain := strpos(_callers, chr(10)) = 0 AND current_query() COLLATE "C" !~* 'merge|execute';
+    _entries := format('<%s %s%s>%s', _table, _depth, CASE WHEN _plain THEN ' plain' END, _entries);
   ELSE
     -- A foreign key's action begins inside the server's trigger, and ends with the statement around it.
-    _entries := regexp_replace(_entries, format('<%s (%s|%s)( left)?>', _table, _depth, _depth + 1), '');
+    _entries := regexp_replace(_entries, format('<%s (%s|%s)( left| plain)?>', _table, _depth, _depth + 1), '');
   END IF;
   _entries := set_config(${updating}, _entries, true);
   RETURN NULL;

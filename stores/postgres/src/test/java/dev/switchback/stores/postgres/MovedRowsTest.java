@@ -1,0 +1,39 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.stores.postgres.Migrating.Way;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row that leaves its partition is captured, though the client's text does not show what moved it. */
+class MovedRowsTest {
+    private static final String MERGE =
+            "MERGE INTO items USING (VALUES (2)) v(i) ON id = i WHEN MATCHED THEN UPDATE SET id = -2";
+    private static final String SCHEMA = """
+            CREATE TABLE items (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE kept PARTITION OF items FOR VALUES FROM (1) TO (1000);
+            CREATE TABLE discarded PARTITION OF items DEFAULT;
+            CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE TRIGGER discard BEFORE INSERT ON discarded FOR EACH ROW EXECUTE FUNCTION discard();
+            CREATE FUNCTION shifted() RETURNS boolean LANGUAGE sql AS '%s; SELECT true';
+            INSERT INTO items VALUES (1), (2)""".formatted(MERGE);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT shifted()",
+                "UPDATE items SET id = 1 WHERE id = 1 AND (SELECT shifted())",
+                "PREPARE shift AS " + MERGE + "; EXECUTE shift",
+                "DO 'BEGIN UPDATE items SET id = -2 WHERE id = 2; END'"
+            })
+    void itsRecordGetsAVersion(String statement) throws SQLException {
+        try (Migrating run = Way.MOVE.adopt(SCHEMA, "{dataset: {items: [id]}, to: {}}")) {
+            run.old().write(statement);
+            assertThat(run.old().texts("SELECT id FROM items")).containsExactly("1");
+            assertThat(run.old().texts("SELECT k1 FROM switchback_things.versions WHERE counter > 0"))
+                    .contains("2");
+        }
+    }
+}
