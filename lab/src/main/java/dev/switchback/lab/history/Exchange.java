@@ -1,6 +1,7 @@
 package dev.switchback.lab.history;
 
 import dev.switchback.protocol.data.Operation;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,22 @@ public record Exchange(
 
     public Exchange withLayout(String name) {
         return new Exchange(kind, key, condition, written, scheduled, sent, done, status, version, seen, epoch, name);
+    }
+
+    public Exchange withVersions(LongUnaryOperator renamed) {
+        return new Exchange(
+                kind,
+                key,
+                renamed.applyAsLong(condition),
+                written,
+                scheduled,
+                sent,
+                done,
+                status,
+                renamed.applyAsLong(version),
+                seen,
+                epoch,
+                layout);
     }
 
     public boolean isWrite() {

@@ -38,7 +38,11 @@ public final class Versions {
         return version >>> COUNTER_BITS;
     }
 
+    public static long counter(long version) {
+        return version & ((1L << COUNTER_BITS) - 1);
+    }
+
     public static String text(long version) {
-        return epoch(version) + "." + (version & ((1L << COUNTER_BITS) - 1));
+        return epoch(version) + "." + counter(version);
     }
 }

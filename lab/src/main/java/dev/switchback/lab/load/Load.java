@@ -2,6 +2,7 @@ package dev.switchback.lab.load;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Checker;
+import dev.switchback.lab.check.Retagging;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Part;
@@ -59,6 +60,7 @@ public final class Load extends Traffic {
     private final List<URI> routers;
     private final Workload workload;
     private final Vertx vertx;
+    private final List<Retagging> retaggings = new CopyOnWriteArrayList<>();
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final SplittableRandom random;
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
@@ -164,7 +166,12 @@ public final class Load extends Traffic {
         mark("end");
         stop();
         snapshots.addAll(stores.readAtRest(layouts, timeline.current(), PATIENCE));
-        return checker().check(exchanges.stream().map(this::withLayoutNamed).toList(), snapshots);
+        List<Exchange> named = exchanges.stream().map(this::withLayoutNamed).toList();
+        return checker().check(Retagging.takeOut(retaggings, named), snapshots);
+    }
+
+    public void expect(Retagging retagging) {
+        retaggings.add(retagging);
     }
 
     @Override

@@ -25,7 +25,7 @@ final class Workload {
     private final AtomicLongArray newestVersions;
     private final Deque<Integer> deleted = new ArrayDeque<>();
     private int lastKey;
-    /** The condition for a record that has not been seen. */
+    /** The condition for a record that has not been seen. It is the first such tag, since later ones may differ by shard. */
     private volatile long unwritten = Exchange.ALWAYS;
 
     private long requests;
@@ -44,7 +44,7 @@ final class Workload {
     }
 
     void saw(Exchange exchange) {
-        if (Versions.isUnwritten(exchange.version())) {
+        if (unwritten == Exchange.ALWAYS && Versions.isUnwritten(exchange.version())) {
             unwritten = exchange.version();
         }
         if (exchange.key() < newestVersions.length()) {

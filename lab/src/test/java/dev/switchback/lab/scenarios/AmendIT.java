@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.lab.check.Retagging;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,18 +18,20 @@ class AmendIT {
             sql.run(insert(ANN, history(1)));
             startLoad();
             start("--wait");
+            Moment altered = Moment.now(this);
             cluster.shards()
                     .execute("ALTER TABLE employees ADD added_email text; CREATE INDEX by_name ON employees (name)");
             sql.run("UPDATE employees SET added_email = 'ann@example.org' WHERE id = " + ANN);
             assertThat(refused("cutover").get("schema_changed").message()).contains("gained the column added_email");
 
-            run("amend");
+            amendToNewTags(this, altered);
             run("cutover");
             assertThat(field(records, ANN, "added_email")).isEqualTo("ann@example.org");
 
             // On one shard only.
+            altered = Moment.now(this);
             sql.run("ALTER TABLE employees ADD added_grade integer NOT NULL DEFAULT 3");
-            run("amend");
+            amendToNewTags(this, altered);
             records.put(ANN + 1, "{\"name\": \"Cy\", \"added_grade\": 7}").expect(201);
             run("rollback");
             assertThat(field(records, ANN + 1, "added_grade")).isEqualTo("7");
@@ -46,6 +49,7 @@ class AmendIT {
             sql.run(insert(ANN, history(1, 2)));
             startLoad();
             startAndCutOver();
+            Moment altered = Moment.now(this);
             sql.run("ALTER TABLE pay_periods ADD bonus numeric");
             sql.run("UPDATE pay_periods SET bonus = 1.50 WHERE period = '2027-02' AND employee_id = " + ANN);
             assertThat(refused("amend").get("no_round_trip").message()).contains("pay_periods.bonus");
@@ -61,7 +65,7 @@ class AmendIT {
                             .message())
                     .contains("read differently");
 
-            run("amend", "--plan", cluster.file("amended.yaml", amended));
+            amendToNewTags(this, altered, "--plan", cluster.file("amended.yaml", amended));
             letWritesThrough();
             run("rollback", "--all");
 
@@ -137,6 +141,7 @@ class AmendIT {
             sql.run(insert(ANN, history(1)));
             startLoad();
             start("--wait");
+            Moment altered = Moment.now(this);
             sql.run("ALTER TABLE employees ADD added_email text");
             cluster.shards()
                     .execute(
@@ -147,7 +152,7 @@ class AmendIT {
                             "UPDATE employees SET added_email = 'ann@example.org' WHERE id = " + ANN + " RETURNING id");
             assertThat(refused("cutover").codes()).contains("schema_changed");
 
-            run("amend");
+            amendToNewTags(this, altered);
             SqlSession next = session(Side.NEW);
             assertThat(
                             next.texts(
@@ -156,10 +161,11 @@ class AmendIT {
             run("cutover");
             assertThat(field(records, ANN, "added_email")).isEqualTo("ann@example.org");
 
+            altered = Moment.now(this);
             next.run("ALTER TABLE employees ADD added_grade integer NOT NULL DEFAULT 3");
             wrapped(Side.OLD, Side.NEW)
                     .inTransaction(ANN, "UPDATE employees SET added_grade = 9 WHERE id = " + ANN + " RETURNING id");
-            run("amend");
+            amendToNewTags(this, altered);
             records.put(ANN + 1, "{\"name\": \"Cy\", \"added_grade\": 7}").expect(201);
             run("rollback");
             assertThat(List.of(field(records, ANN, "added_grade"), field(records, ANN + 1, "added_grade")))
@@ -175,6 +181,31 @@ class AmendIT {
                                     + " UNION SELECT indexname FROM pg_indexes"))
                     .contains("ann@example.org9", "by_name");
             expectPromisesKept(Layouts.NEW);
+        }
+    }
+
+    private record Moment(long nanos, List<Long> leastEpochs) {
+        static Moment now(Scenario scenario) {
+            return new Moment(
+                    System.nanoTime(),
+                    IntStream.range(0, Cluster.SHARDS)
+                            .mapToObj(shard -> leastEpoch(scenario.session(shard)))
+                            .toList());
+        }
+    }
+
+    private static long leastEpoch(SqlSession shard) {
+        return Long.parseLong(shard.text("SELECT epoch FROM switchback_employees.least_epoch"));
+    }
+
+    /** Records read differently afterwards, so they get new ETags with no write. */
+    private static void amendToNewTags(QuillmarkScenario scenario, Moment altered, String... flags) {
+        scenario.run("amend", flags);
+        for (int shard = 0; shard < Cluster.SHARDS; shard++) {
+            SqlSession sql = scenario.session(shard);
+            long before = altered.leastEpochs().get(shard);
+            Scenario.await("shard " + shard + " has a fresh epoch", () -> leastEpoch(sql) > before);
+            scenario.load.expect(new Retagging(leastEpoch(sql), altered.nanos()));
         }
     }
 

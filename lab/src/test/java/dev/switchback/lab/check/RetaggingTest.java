@@ -1,0 +1,52 @@
+package dev.switchback.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Versions;
+import dev.switchback.protocol.data.Operation.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetaggingTest {
+    private static final List<Retagging> AT_EPOCH_5 = List.of(new Retagging(5, 100));
+    private static final long WRITTEN = Story.content(2);
+    private static final Exchange WRITE = exchange(Kind.PUT, Exchange.ALWAYS, 10, 200, Versions.of(1, 1), WRITTEN);
+
+    @Test
+    void onlyTheDeclaredEpochWithTheSameCounterAndContentIsExcused() {
+        assertThat(violations(AT_EPOCH_5, read(5, 1, WRITTEN))).isEmpty();
+
+        assertThat(violations(List.of(), read(5, 1, WRITTEN))).isNotEmpty();
+        assertThat(violations(AT_EPOCH_5, read(6, 1, WRITTEN))).isNotEmpty();
+        assertThat(violations(AT_EPOCH_5, read(5, 2, WRITTEN))).isNotEmpty();
+        assertThat(violations(AT_EPOCH_5, read(5, 1, Story.content(1)))).isNotEmpty();
+        assertThat(violations(AT_EPOCH_5, read(5, 0, Story.content(1)))).isNotEmpty();
+    }
+
+    @Test
+    void onlyAnEarlierTagMayFailToMatchAndOnlyAfterTheChange() {
+        assertThat(violations(AT_EPOCH_5, unmatched(1, 200))).isEmpty();
+
+        assertThat(violations(AT_EPOCH_5, unmatched(1, 50))).isNotEmpty();
+        assertThat(violations(AT_EPOCH_5, unmatched(5, 200))).isNotEmpty();
+    }
+
+    private static List<Violation> violations(List<Retagging> retaggings, Exchange later) {
+        return Register.check(1, Story.content(1), Retagging.takeOut(retaggings, List.of(WRITE, later)), List.of());
+    }
+
+    private static Exchange read(long epoch, long counter, long content) {
+        return exchange(Kind.GET, Exchange.ALWAYS, 200, 200, Versions.of(epoch, counter), content);
+    }
+
+    private static Exchange unmatched(long epoch, long sent) {
+        return exchange(Kind.PUT, Versions.of(epoch, 1), sent, 412, Versions.NONE, Story.content(3));
+    }
+
+    private static Exchange exchange(Kind kind, long condition, long sent, int status, long version, long content) {
+        long written = kind == Kind.GET ? 0 : content;
+        return new Exchange(
+                kind, 1, condition, written, sent, sent, sent + 10, status, version, content, 1, "original");
+    }
+}
