@@ -49,7 +49,6 @@ class AmendIT {
             sql.run(insert(ANN, history(1, 2)));
             startLoad();
             startAndCutOver();
-            Moment altered = Moment.now(this);
             sql.run("ALTER TABLE pay_periods ADD bonus numeric");
             sql.run("UPDATE pay_periods SET bonus = 1.50 WHERE period = '2027-02' AND employee_id = " + ANN);
             assertThat(refused("amend").get("no_round_trip").message()).contains("pay_periods.bonus");
@@ -65,7 +64,7 @@ class AmendIT {
                             .message())
                     .contains("read differently");
 
-            amendToNewTags(this, altered, "--plan", cluster.file("amended.yaml", amended));
+            run("amend", "--plan", cluster.file("amended.yaml", amended));
             letWritesThrough();
             run("rollback", "--all");
 
@@ -199,8 +198,8 @@ class AmendIT {
     }
 
     /** Records read differently afterwards, so they get new ETags with no write. */
-    private static void amendToNewTags(QuillmarkScenario scenario, Moment altered, String... flags) {
-        scenario.run("amend", flags);
+    private static void amendToNewTags(QuillmarkScenario scenario, Moment altered) {
+        scenario.run("amend");
         for (int shard = 0; shard < Cluster.SHARDS; shard++) {
             SqlSession sql = scenario.session(shard);
             long before = altered.leastEpochs().get(shard);

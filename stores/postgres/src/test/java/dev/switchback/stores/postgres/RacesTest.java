@@ -217,13 +217,11 @@ class RacesTest {
                     "UPDATE items SET code = 'c' WHERE id = 1",
                     run::cutOver,
                     "UPDATE items SET code = 'd' WHERE id = 2");
-            // Contract waits for other locks before it takes the right to read away, and for this one only afterwards.
+            // Contract waits for readers while the old rows are still kept current, and does not close them meanwhile.
             String lastWait = "relation = 'items'::regclass AND mode = 'AccessExclusiveLock'";
             passesALongTransaction(run, "TABLE items", run::contract, lastWait, """
                     DO $$ BEGIN
-                      PERFORM FROM items;
-                      RAISE 'the old store gave rows that it no longer keeps current';
-                    EXCEPTION WHEN insufficient_privilege THEN
+                      ASSERT ARRAY(SELECT code FROM items WHERE id <= 2 ORDER BY id) = '{c,d}';
                     END $$""");
             assertThat(run.next().texts(NEW_ROWS)).startsWith("(1,c)", "(2,d)");
         }
