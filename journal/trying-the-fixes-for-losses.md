@@ -2,13 +2,13 @@
 
 An independent tester (a model) had 40 minutes with the fixes for `MERGE`, null keys, added columns, declarations, ETags and contract. It read each for the cases
 that its author had doubted, and tried them on the store tests' rig: real servers and an agent, with no router.
-The three finds that stay open were then shown on a whole fleet, and have their checks in [known-bugs/](../known-bugs).
+Three finds were then shown on a whole fleet, and those that stay open have their checks in [known-bugs/](../known-bugs).
 
 | Trial | Result |
 |---|---|
 | `COPY table TO` after contract, with two links and a partition | Stale for the owner. [Fixed](bugs/stale-reads-at-contract.md), but for a superuser. |
 | A restore after adding a column that is `NOT NULL` with no default, or an identity | The row stayed out, or the readmit hung. [Fixed](bugs/added-column-kept-a-row-out.md). |
-| The same with `CHECK (weight = 0 OR c IS NOT NULL)` | Open. The new store serves SQL without the two rows that were written, and names them as misfits. Routed reads find them. |
+| The same with `CHECK (weight = 0 OR c IS NOT NULL)` | The new store served SQL without the two rows that were written, and named them as misfits. [Fixed](bugs/added-rule-kept-rows-out.md). |
 | A column is added in the new store, written and dropped. After a rollback the old store gains one of that name. | Open. `amend` fills it with the dropped column's values. The mirror is never told of a drop. |
 | A restore after adding a unique, `jsonb`, `serial` or `DEFAULT now()` column; one to a mapped table, in each store; one before the copy; a value set back to null | Held. |
 | ETags over `amend`, a delete and a restore of each store, from before and after the amendment | Held: none fell or came twice, and `If-Match` worked. |

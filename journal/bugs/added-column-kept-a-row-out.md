@@ -1,5 +1,5 @@
 # An added column kept a lost row from coming back
-Status: fixed, but for a `CHECK` over an added column and another (`added-check-drops-restored-rows`). Found by [an independent tester](../trying-the-fixes-for-losses.md) (a model).
+Status: fixed. [A lent trigger](added-rule-kept-rows-out.md) has since replaced the lent default. Found by [an independent tester](../trying-the-fixes-for-losses.md) (a model).
 
 ## How it showed
 Django adds a column as `NOT NULL DEFAULT x`, and then drops the default. In a move, a row was inserted after that, and the store restored from before the insert.

@@ -101,6 +101,59 @@ class AddedValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "false, false"})
+    void rowsComeBackThoughARuleTiesThemToTheirAddedValues(boolean inOld, boolean restored) throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database store = inOld ? rig.old : rig.cutOver().next.getFirst();
+            store.alter("""
+                    ALTER TABLE boxes ADD gone text, ADD label jsonb CHECK (weight = 0 OR label ->> 'kg' IS NOT NULL);
+                    ALTER TABLE boxes DROP gone, ADD code serial UNIQUE; ALTER TABLE boxes ALTER code DROP DEFAULT;
+                    ALTER TABLE parts ADD twice integer CHECK (n < 3 OR twice IS NOT DISTINCT FROM 2 * n)""");
+            String write = """
+                    UPDATE boxes SET weight = 1, label = '{"kg": 1}' WHERE id = 1; INSERT INTO parts VALUES (1, 3, 6), (1, 4, 8);
+                    INSERT INTO boxes VALUES (3, 3, '{"kg": 3}', 30), (4, 0, NULL, 40)""";
+            String triggers = "SELECT tgname FROM pg_trigger WHERE tgname LIKE '%lent%'";
+
+            if (restored) {
+                Database.Backup backup = rig.backUp(store);
+                Rig.served(rig.wrapped(write));
+                rig.restore(backup);
+            } else {
+                rig.lose(write);
+                rig.rollBack();
+            }
+
+            assertThat(store.texts("SELECT concat_ws(' ', id, weight, label -> 'kg', code) FROM boxes ORDER BY id"))
+                    .containsExactly("1 1 1 1", "2 0 2", "3 3 3 30", "4 0 40");
+            assertThat(store.texts("SELECT twice FROM parts WHERE n > 2 ORDER BY n"))
+                    .containsExactly("6", "8");
+            assertThat(store.texts(triggers)).isEmpty();
+        }
+    }
+
+    @Test
+    void soDoThoseOfAPartitionWithItsOwnRuleAndOrderOfColumns() throws SQLException {
+        String schema = """
+                CREATE TABLE boxes (id integer PRIMARY KEY, weight integer) PARTITION BY RANGE (id);
+                CREATE TABLE low (weight integer, id integer NOT NULL);
+                ALTER TABLE boxes ATTACH PARTITION low FOR VALUES FROM (0) TO (10); INSERT INTO boxes VALUES (1, 0)""";
+        try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}"))
+                .start()
+                .fill()) {
+            rig.old.alter(
+                    "ALTER TABLE boxes ADD colour text; ALTER TABLE low ADD CHECK (weight = 0 OR colour IS NOT NULL)");
+            Database.Backup backup = rig.backUp(rig.old);
+            Rig.served(rig.wrapped(
+                    "UPDATE boxes SET weight = 7, colour = 'red'; INSERT INTO boxes VALUES (2, 8, 'blue')"));
+
+            rig.restore(backup);
+
+            assertThat(rig.old.texts("SELECT b::text FROM boxes b ORDER BY id"))
+                    .containsExactly("(1,7,red)", "(2,8,blue)");
+        }
+    }
+
     @Test
     void aValueThatNoUpdateCanGiveIsSavedAndHoldsUpNoReadmit() throws SQLException {
         try (MoveRig rig = moving()) {

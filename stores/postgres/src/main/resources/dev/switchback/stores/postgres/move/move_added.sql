@@ -86,30 +86,54 @@ AS $switchback$
                             THEN (substr(_parcel.unfit, 2)::text[])[2]::${code}.addition[] END)
 $switchback$;
 
--- A landing names no added column, so one that is NOT NULL with no default would keep a lost row from coming back.
--- This makes a returned value its default, and gives the statements that undo that before the transaction ends.
-CREATE FUNCTION ${code}.lend_defaults(_parcel ${code}.parcel) RETURNS text LANGUAGE plpgsql AS $switchback$
+-- Its arguments are the names of a row's identity, and an object that has the returned values under each identity.
+CREATE FUNCTION ${code}.fill_added() RETURNS trigger LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
-  _lost record;
-  _altering text;
-  _is_here boolean;
+  _identity jsonb;
+  _values jsonb;
+BEGIN
+  EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', ${code}.as_texts(TG_ARGV[0]::text[])) INTO _identity USING NEW;
+  _values := TG_ARGV[1]::jsonb -> _identity::text;
+  IF _values IS NOT NULL THEN
+    EXECUTE (
+      SELECT 'SELECT ' || string_agg(
+        CASE WHEN _values -> attname IS NULL THEN format('($1).%I', attname)
+             ELSE format('%L::%s', _values ->> attname, format_type(atttypid, atttypmod)) END, ', ' ORDER BY attnum)
+      FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped)
+    INTO NEW USING NEW;
+  END IF;
+  RETURN NEW;
+EXCEPTION WHEN ${dataErrors} THEN
+  -- keep_added saves a value that its column cannot read.
+  RETURN NEW;
+END $switchback$;
+
+-- A landing names no added column, so a rule over one would judge a lost row without its values, and keep it out.
+-- This lends each table with such a rule a trigger that puts the returned values into the landing's own statements.
+-- It gives the statements that undo that before the transaction ends.
+CREATE FUNCTION ${code}.lend_values(_parcel ${code}.parcel) RETURNS text LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _table record;
   _undoing text := '';
 BEGIN
-  FOR _lost IN
-    SELECT attrelid::regclass AS relation, attname, r -> 'values' ->> attname AS value,
-           (SELECT string_agg(format('%I = %L', key, value), ' AND ') FROM jsonb_each_text(r -> 'identity')) AS same_row
-    FROM ${code}.additions_in(_parcel) a, jsonb_array_elements(a.rows) r, ${code}.added_columns c
-    JOIN pg_attribute ON attrelid = to_regclass(c.relation) AND attname = c.name
-    WHERE r -> 'returned' IS NOT NULL AND c.relation = r ->> 'relation' AND r -> 'values' ->> attname IS NOT NULL
-      AND attnotnull AND NOT atthasdef AND attidentity = ''
+  FOR _table IN
+    SELECT to_regclass(c.relation) AS relation, c.identity,
+           jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
+    FROM ${code}.additions_in(_parcel) a, jsonb_array_elements(a.rows) r, (
+      SELECT DISTINCT relation, identity FROM ${code}.added_columns,
+        LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
+      JOIN pg_attribute ON attrelid = part
+      WHERE attname = name AND (attnotnull AND NOT atthasdef AND attidentity = '' OR EXISTS (
+        SELECT FROM pg_depend
+        WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+          AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
+               AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid AND (indisunique OR indisexclusion)))))) c
+    WHERE r -> 'returned' IS NOT NULL AND c.relation = r ->> 'relation'
+    GROUP BY 1, 2 ORDER BY 1
   LOOP
-    _altering := format('ALTER TABLE %s ALTER %I ', _lost.relation, _lost.attname);
-    CONTINUE WHEN strpos(_undoing, _altering) > 0;
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', _lost.relation, _lost.same_row) INTO _is_here;
-    IF NOT _is_here THEN
-      EXECUTE _altering || format('SET DEFAULT %L', _lost.value);
-      _undoing := _undoing || _altering || 'DROP DEFAULT;';
-    END IF;
+    EXECUTE format('CREATE TRIGGER switchback_lent BEFORE INSERT OR UPDATE ON %s FOR EACH ROW', _table.relation)
+      || format($call$ EXECUTE FUNCTION ${code}.fill_added(%L, %L)$call$, _table.identity, _table.returned);
+    _undoing := _undoing || format('DROP TRIGGER switchback_lent ON %s;', _table.relation);
   END LOOP;
   RETURN _undoing;
 END $switchback$;

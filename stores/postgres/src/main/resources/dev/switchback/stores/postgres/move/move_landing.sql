@@ -270,7 +270,7 @@ BEGIN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
-    _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_defaults(_parcel) END;
+    _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_values(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
     IF _undoing <> '' THEN
       EXECUTE _undoing;

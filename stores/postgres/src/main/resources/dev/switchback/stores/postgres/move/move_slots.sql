@@ -156,9 +156,13 @@ BEGIN
                     SELECT FROM ${state}.versions t
                     WHERE ${versionMatches}
                       AND NOT ${code}.is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
-  _undoing := ${code}.lend_defaults(_parcel);
   _reason := CASE WHEN _items <> '{}' THEN (${code}.store_whole(_link, _items, 'alone', NULL)).reason END;
-  EXECUTE _undoing;
+  -- Only on need, since lending locks the tables while the store serves.
+  _undoing := CASE WHEN _reason IS NOT NULL THEN ${code}.lend_values(_parcel) END;
+  IF _undoing <> '' THEN
+    _reason := (${code}.store_whole(_link, _items, 'alone', NULL)).reason;
+    EXECUTE _undoing;
+  END IF;
   PERFORM ${code}.keep_added(_parcel, _items) WHERE _reason IS NULL;
   RETURN _reason;
 END $switchback$;
