@@ -50,7 +50,7 @@ A trace under heavy load showed four steps in a row after the store had closed: 
 - The state is read in one packet, as soon as a store is found closed.
 
 In traces at a load of 160 to 175, where plain transactions took 40 ms and more, a handoff went from 290 to 380 ms between the gate and the first commits to 120 to 180. The rates differed, at 400 and 100 a second, so that is
-only a hint. The first write on a new backend is still cold, and a mirror takes no write that could warm it.
+only a hint. Three quiet runs afterwards gave 111, 176 and 492 ms, so the target is still missed, and the worst run is not explained. The first write on a new backend is still cold, and a mirror takes no write that could warm it.
 
 ## Memory
 Messages over 16 KiB stream, but for SQL text, which the lexer needs whole. Each side stops being read at 32 KiB. A transaction is kept for sending again up to 256 KiB, and past that the port first waits for the gate's answer.
