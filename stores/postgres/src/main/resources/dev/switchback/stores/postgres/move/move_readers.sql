@@ -40,7 +40,9 @@ BEGIN
   -- Any other change that the new store lacks must still stop the drop.
   PERFORM ${code}.agree(json_agg(r))
   FROM (SELECT holder, kind, name FROM ${code}.redefined
-        WHERE kind IN ('rights for', 'statistics object', 'row security', 'blind spots')
+        WHERE kind IN ('statistics object', 'row security', 'blind spots')
+           -- The shutter's text may bring a schema into use. To agree on its rights alone would make the rest of it a change.
+           OR kind = 'rights for' AND NOT with_holder
            OR (kind, name) = ('policy', 'switchback_moved')
         EXCEPT SELECT * FROM json_to_recordset(_changed) k(holder text, kind text, name text)) r;
 END;
