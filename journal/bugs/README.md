@@ -262,3 +262,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A restored disk brought back a misfit's earlier record, or lost rows to one](misfit-lost-to-an-earlier-disk.md) | fixed |
 |  | [An amend that added a column to a split never ended](amend-of-a-split-never-ended.md) | fixed |
 |  | [A lifted detach lost writes with one copy, and did not say so](../trials-of-restores.md) | fixed |
+|  | [After `verify`, `status` no longer named the sessions that held up a handoff](verify-hid-who-held-a-handoff.md) | fixed |

@@ -256,7 +256,9 @@ public final class ShardWorker implements AutoCloseable {
             // Set before the step asks whether it is still wanted, so that a look under newer orders cannot miss it.
             adopting = current.stage() == DatasetOrders.Stage.ADOPTING;
             try {
-                patiently(applying, () -> asked().epoch().equals(epoch), attempt -> shard.apply(current, attempt));
+                // A step that went on under earlier orders could not say who is in its way, so it begins again.
+                BooleanSupplier wanted = () -> asked().epoch().equals(epoch) && applying.isUnder(asked());
+                patiently(applying, wanted, attempt -> shard.apply(current, attempt));
             } finally {
                 adopting = false;
             }

@@ -78,7 +78,11 @@ public final class Trouble {
     }
 
     synchronized Optional<Blocker> under(Object currentOrders) {
-        return currentOrders.equals(orders) ? Optional.ofNullable(blocker) : Optional.empty();
+        return isUnder(currentOrders) ? Optional.ofNullable(blocker) : Optional.empty();
+    }
+
+    synchronized boolean isUnder(Object currentOrders) {
+        return currentOrders.equals(orders);
     }
 
     private synchronized void begin(Object currentOrders) {

@@ -50,26 +50,9 @@ class ShardWorkerTest {
 
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
-        Plan plan = new Plan(
-                "split",
-                "people",
-                Duration.ZERO,
-                "main",
-                List.of(),
-                List.of(),
-                null,
-                List.of(),
-                null,
-                null,
-                null,
-                null,
-                null,
-                null);
-        MigrationOrders migration = new MigrationOrders(
-                plan, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null, null);
         shard.facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
         shard.diskFull = true;
-        try (ShardWorker worker = start(orders(Stage.ACTIVE, SECOND, migration))) {
+        try (ShardWorker worker = start(migrating(1))) {
             await("the failure is reported", () -> waiting(worker).equals(Optional.of("step_failed")));
 
             shard.diskFull = false;
@@ -104,6 +87,50 @@ class ShardWorkerTest {
 
             await("the session is ended", () -> remnant.holders.isEmpty());
         }
+    }
+
+    @Test
+    void aHandoffStillSaysWhoIsInItsWayOnceAVerificationIsOrdered() {
+        shard.facts = facts(FIRST, MirrorFacts.untouched(NEW.id()));
+        shard.holders = List.of(new Holder(7, "3/1", "pid 7"));
+        try (ShardWorker worker = start(migrating(1))) {
+            await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
+
+            worker.obey(migrating(2));
+
+            await("it says so still", () -> waiting(worker).equals(Optional.of("held_up")));
+        }
+    }
+
+    private static DatasetOrders migrating(int verifyRound) {
+        Plan plan = new Plan(
+                "split",
+                "people",
+                Duration.ZERO,
+                "main",
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
+        MigrationOrders migration = new MigrationOrders(
+                plan,
+                NEW,
+                MigrationOrders.Stage.MIRRORING,
+                false,
+                Throttle.DEFAULT,
+                verifyRound,
+                null,
+                false,
+                false,
+                null,
+                null);
+        return orders(Stage.ACTIVE, SECOND, migration);
     }
 
     private static DatasetOrders removing(boolean cancelling) {
@@ -202,6 +229,7 @@ class ShardWorkerTest {
         final AtomicInteger looksWhileReleasing = new AtomicInteger();
         volatile ShardFacts facts;
         volatile boolean diskFull;
+        volatile List<Holder> holders = List.of();
 
         @Override
         public Optional<Look> look(DatasetOrders orders) {
@@ -213,6 +241,9 @@ class ShardWorkerTest {
 
         @Override
         public void apply(DatasetOrders orders, LockAttempt attempt) {
+            if (!holders.isEmpty()) {
+                throw new StoreException(StoreException.Kind.CONTENDED, "contended", "", null).heldUpBy(holders);
+            }
             if (orders.stage() == Stage.ADOPTING) {
                 adoptionBegan.complete(null);
                 adoptionMayCommit.join();
@@ -242,8 +273,8 @@ class ShardWorkerTest {
         }
 
         @Override
-        public List<Holder> stillRunning(List<Holder> holders) {
-            return List.of();
+        public List<Holder> stillRunning(List<Holder> earlier) {
+            return holders;
         }
 
         @Override
