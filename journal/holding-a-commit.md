@@ -49,7 +49,7 @@ The price is that after cutover a list needs the new store, which it did not bef
 ## What the checks found
 `move.pml` now has the sealed write, with versions and contract, which the commit's own model leaves out. Five mutants that used to be caught no longer are, at the same or larger bounds:
 `no-drain-epoch`, `readmits-detached`, `reattach-keeps-run`, `suspends-served` and `sweep-no-level-floors`. As far as we can tell, each did its harm through a write that the new store had committed and the old one lacked,
-or through an undoing. The rules stay, and their rows now expect nothing to be found.
+or through an undoing. [A second look](review-of-the-tests-after-the-port.md) found that true of all but one, and took out the rows that expected nothing to be found.
 
 In the simulator a transaction used to be one step, and a held one is not. The stores in memory got locks, slots and prepared transactions. A real server would block on those in real time while
 the scheduler waits for it, so runs on PostgreSQL let nothing else reach a server that holds a transaction. The twins nest the two calls: the real store's committer runs the model's write,

@@ -37,7 +37,7 @@
 #define EPOCHS (3 + BEFORE * 2 + RESTORES + HANDOFFS + DETACHES * 2)
 
 mtype:mutant = {
-  NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS,
+  NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL,
   NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON,
   NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK, LATE_HORIZON,
   NO_SETTLE, NO_VERSION_BACK, NO_ABSENT_RIVAL
@@ -122,8 +122,8 @@ inline setMark(s, at, inOld, inNew) {
 #endif
 }
 
-inline levelFloors(rule) {
-  if :: !BROKEN(rule) -> st[OLD].floor = MAX(st[OLD].floor, st[NEW].floor); st[NEW].floor = st[OLD].floor :: else fi
+inline levelFloors() {
+  st[OLD].floor = MAX(st[OLD].floor, st[NEW].floor); st[NEW].floor = st[OLD].floor
 }
 
 /* Whose version a readmit looks at: each one's, unless there is a common mark and its journal does not name the key after that. */
@@ -247,7 +247,7 @@ active proctype Sweep() {
 active proctype Suspension() {
   d_step { phase == OPEN; epoch++; readmit = epoch; st[OLD].outbox = 0; acknowledge(OLD); phase = SUSPENDED }
   d_step { away = epoch }
-  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS) }
+  d_step { epoch++; readmit = epoch; levelFloors() }
   d_step { findSuspects(); recall(OLD); recall(NEW); suspect[OLD] = 0; suspect[NEW] = 0 }
   d_step { send(OLD) }
   d_step { if :: EPOCH(st[OLD].version) == epoch -> land(NEW, st[OLD]) :: else fi; phase = OPEN }
@@ -315,9 +315,9 @@ active [RESTORES] proctype Restore() {
     writes++; st[OLD].write = writes; st[OLD].version = VERSION(unfencedAt, COUNTER(base.version) + 1)
   }
   /* Nothing lands in the old store until its unfenced writes are settled. */
-  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS); settleUnfenced(); phase = RECALLING }
+  d_step { epoch++; readmit = epoch; levelFloors(); settleUnfenced(); phase = RECALLING }
 #else
-  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS); phase = RECALLING }
+  d_step { epoch++; readmit = epoch; levelFloors(); phase = RECALLING }
 #endif
   d_step { drain(OLD); drain(NEW) }
   d_step { findSuspects(); recall(OLD); recall(NEW); suspect[OLD] = 0; suspect[NEW] = 0; phase = RECONCILING }

@@ -42,7 +42,8 @@ inline reattach() {
 
 /* `rollback --all` and another `start`. The new store is built again, and with it the token that names its run. */
 inline startAfresh() {
-  layout = epoch + 1; assign(st[NEW], blank); boot[NEW]++; holding = 0;
+  layout = epoch + 1; assign(st[NEW], blank); holding = 0;
+  if :: !BROKEN(AFRESH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
   detached = 0; detachReported = 0; left[NEW] = 0; served = 0; apart = 0;
   seeRuns(); commitReadmit(OLD)
 }
@@ -65,7 +66,7 @@ inline report() {
 #define MORE (epoch <= INTENTS && !(contracting && reported))
 #define PAIRED (!detached && !contracting)
 #define RESTARTED(s) (boot[s] != named[s])
-#define MAY_LOSE_NEW (PAIRED && ((SUSPENDS && (!served || BROKEN(SUSPENDS_SERVED))) || (IS(epoch, SUSPEND) && !reported)))
+#define MAY_LOSE_NEW (PAIRED && ((SUSPENDS && !served) || (IS(epoch, SUSPEND) && !reported)))
 #define LOST_DETACH (detachReported && EPOCH(OLD) < detachedAt && !BROKEN(ALONE_ON_ANY_DISK))
 #define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
 

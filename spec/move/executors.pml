@@ -33,14 +33,10 @@ inline closeSource(e) {
   if :: IS_AT(SOURCE(e), e) -> advance(e, CLOSED) :: else fi
 }
 
-/* An outbox that is empty at any other epoch may be that of a restored disk. That a readmit begins at the
- * new store is a second guard against the harm in that, so the mutant breaks both. */
-#define DRAINS_AT(s, e) (VALID(s) && (EPOCH(s) == (e) || BROKEN(NO_DRAIN_EPOCH)))
-#define OLD_MAY_BEGIN(e) (REACHED(e, NEW_BEGUN) || BROKEN(NO_DRAIN_EPOCH))
-
+/* An outbox that is empty at any other epoch may be that of a restored disk. */
 inline seeSourceEmpty(e) {
   if
-  :: intent[e].step == CLOSED && ((!st[SOURCE(e)].outbox && DRAINS_AT(SOURCE(e), e)) || BROKEN(NO_DRAIN)) ->
+  :: intent[e].step == CLOSED && ((!st[SOURCE(e)].outbox && IS_AT(SOURCE(e), e)) || BROKEN(NO_DRAIN)) ->
      intent[e].step = READY
   :: else
   fi
@@ -213,7 +209,7 @@ proctype Executors(byte me) {
 
   :: d_step { IS(me, READMIT) && st[NEW].fence < MIRROR(me) -> beginReadmit(NEW, me) }
   :: d_step { IS(me, READMIT) && st[NEW].readmit == me -> seeNewBegun(me) }
-  :: d_step { IS(me, READMIT) && OLD_MAY_BEGIN(me) && st[OLD].fence < MIRROR(me) -> beginReadmit(OLD, me) }
+  :: d_step { IS(me, READMIT) && REACHED(me, NEW_BEGUN) && st[OLD].fence < MIRROR(me) -> beginReadmit(OLD, me) }
   :: d_step { IS(me, READMIT) && EPOCH(OLD) == me -> seeOldBegun(me) }
   :: d_step { IS(me, READMIT) && intent[me].step == DRAINED - 1 -> seeEmpty(me) }
   :: d_step { IS(me, READMIT) && intent[me].step == SHIPPED(OLD) - 1 -> seeNothingToShip(OLD, me) }

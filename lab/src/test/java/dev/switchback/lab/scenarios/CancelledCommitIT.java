@@ -38,6 +38,9 @@ class CancelledCommitIT extends PortScenario {
             expectUnknownOnceCancelled("BEGIN", write, "COMMIT");
         }
         assertThat(textsIn(Side.OLD, "SELECT id FROM notes")).hasSize(4);
+        assertThat(textsIn(Side.OLD, "SELECT since FROM switchback_app.unconfirmed"))
+                .as("the commits that no agent may show yet")
+                .containsExactlyInAnyOrderElementsOf(textsIn(Side.OLD, "SELECT xmin FROM notes"));
         for (String read : List.of(
                 "SELECT *, %s FROM notes", "SELECT txid_current(), %s", "INSERT INTO cache SELECT length(%s)")) {
             expectUnknownOnceCancelled(read.formatted(WAITING));

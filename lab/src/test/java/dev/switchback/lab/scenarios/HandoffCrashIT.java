@@ -138,7 +138,7 @@ class HandoffCrashIT extends OperationsScenario {
         };
     }
 
-    /** The new store commits nothing that the old one lacks. What its drain has to wait for is a commit that it has lost. */
+    /** The new store commits nothing that the old one lacks. A commit that it has lost stops the drain before the close. */
     private SqlSession holdWithACommitInDoubt(LinkEnd next, LinkEnd old) {
         SqlSession hold = old.holdLanding(ANN);
         var _ = inBackground(() -> records.put(ANN, employee(history(2))));

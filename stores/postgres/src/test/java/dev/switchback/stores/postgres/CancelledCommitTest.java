@@ -238,6 +238,33 @@ class CancelledCommitTest {
         });
     }
 
+    @Test
+    void aReaderOnThePortNeedsNoRightToLogMessages() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt();
+                    Connection reader = rig.database.connectClerk();
+                    Statement statement = reader.createStatement()) {
+                rig.database.alterAsSuperuser("""
+                        DO $$ DECLARE f regprocedure; BEGIN
+                          FOR f IN SELECT oid FROM pg_proc WHERE proname = 'pg_logical_emit_message' LOOP
+                            EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC; GRANT ALL ON FUNCTION %1$s TO %2$s',
+                                           f, (SELECT proowner::regrole FROM pg_proc WHERE proname = 'before_commit'));
+                          END LOOP;
+                        END $$""");
+                assertThatThrownBy(() -> statement.execute("SELECT pg_logical_emit_message(true, '', '')"))
+                        .hasMessageContaining("permission denied");
+                waitForStandby(rig.database, true);
+
+                statement.execute(NAMES.fill("BEGIN READ ONLY; SELECT ${sql}.before_commit()"));
+
+                ResultSet waits = statement.executeQuery("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
+                assertThat(waits.next() && waits.getBoolean(1)).isTrue();
+                statement.execute("ROLLBACK");
+                waitForStandby(rig.database, false);
+            }
+        });
+    }
+
     private static Operation get(Rig rig, String key) {
         return rig.operation(Operation.Kind.GET, List.of(key), null);
     }

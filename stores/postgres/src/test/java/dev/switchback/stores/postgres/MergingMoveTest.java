@@ -89,6 +89,19 @@ class MergingMoveTest {
                 .hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
 
+    @Test
+    void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
+        rig = new MoveRig(
+                "CREATE TABLE box (id integer PRIMARY KEY, code text UNIQUE); INSERT INTO box VALUES (1, 'a')",
+                Json.MAPPER.readTree("{\"box\": [\"id\"]}"));
+        rig.start().fill().cutOver().stopAgent();
+
+        write("UPDATE box SET code = 'b'");
+        write("INSERT INTO box VALUES (2, 'a')");
+
+        assertThat(rig.old.texts("SELECT code FROM box ORDER BY id")).containsExactly("b", "a");
+    }
+
     private void write(String sql) throws SQLException {
         Rig.served(rig.wrapped(sql));
     }

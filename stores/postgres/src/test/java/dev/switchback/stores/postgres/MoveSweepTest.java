@@ -186,8 +186,10 @@ class MoveSweepTest {
         fill(false);
         Database.Backup beforeTheSweep = rig.backUp(rig.old);
         Database.Backup afterTheSweep = rig.backUp(rig.sweep().old);
+        long floor = rig.side(true).tombstones().horizon().floor();
         beforeTheSweep.restore();
         rig.readmit().awaitRoutes();
+        assertThat(rig.side(true).tombstones().horizon().floor()).isPositive().isGreaterThanOrEqualTo(floor);
         patch("1");
         rig.verify().cutOver();
 
