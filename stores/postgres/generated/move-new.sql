@@ -1,0 +1,9737 @@
+SET statement_timeout = 0;
+SET lock_timeout = 0;
+SET idle_in_transaction_session_timeout = 0;
+SET client_encoding = 'UTF8';
+SET standard_conforming_strings = on;
+SELECT pg_catalog.set_config('search_path', '', false);
+SET check_function_bodies = false;
+SET xmloption = content;
+SET client_min_messages = warning;
+SET row_security = off;
+
+-- *not* creating schema, since initdb creates it
+
+COMMENT ON SCHEMA public IS '';
+
+CREATE SCHEMA switchback_leave_requests;
+
+CREATE SCHEMA switchbackfn_leave_requests;
+
+COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+
+CREATE SCHEMA switchbackgate_leave_requests_347dcd9;
+
+CREATE SCHEMA switchbackmv_leave_requests;
+
+CREATE SCHEMA switchbacksql_leave_requests;
+
+CREATE TYPE switchbackfn_leave_requests.key AS (
+	k1 bigint,
+	k2 bigint
+);
+
+CREATE TYPE switchbackfn_leave_requests.addition AS (
+	key switchbackfn_leave_requests.key,
+	rows jsonb
+);
+
+CREATE TYPE switchbackfn_leave_requests.answer AS (
+	outcome text,
+	epoch bigint,
+	counter bigint,
+	record text,
+	mark bigint,
+	unsettled boolean,
+	documents text[],
+	parcel text[]
+);
+
+CREATE TYPE switchbackfn_leave_requests.counts AS (
+	inserted numeric,
+	updated numeric,
+	deleted numeric
+);
+
+CREATE TYPE switchbackfn_leave_requests.drift AS (
+	key switchbackfn_leave_requests.key,
+	kind text
+);
+
+CREATE TYPE switchbackfn_leave_requests.fact AS (
+	holder text,
+	kind text,
+	name text,
+	definition text,
+	make text,
+	unmake text,
+	mark text,
+	purpose text,
+	root text,
+	place integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.record AS (
+	employee_id bigint,
+	id bigint,
+	first_day date,
+	days integer,
+	reason text,
+	status text,
+	note text,
+	revision integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.item AS (
+	key switchbackfn_leave_requests.key,
+	epoch bigint,
+	counter bigint,
+	record switchbackfn_leave_requests.record,
+	unit bigint,
+	unfit boolean
+);
+
+CREATE TYPE switchbackfn_leave_requests.operation AS (
+	k1 bigint,
+	k2 bigint,
+	n integer,
+	round bigint,
+	kind text,
+	epoch bigint,
+	stale boolean,
+	body jsonb,
+	if_match text[],
+	if_none_match text[]
+);
+
+CREATE TYPE switchbackfn_leave_requests.parcel AS (
+	size integer,
+	stamps text,
+	keys text,
+	epochs text,
+	counters text,
+	records text,
+	unfit text,
+	units text,
+	sequences text,
+	settled text
+);
+
+CREATE TYPE switchbackfn_leave_requests.progress AS (
+	step integer,
+	ended boolean,
+	statement text,
+	bytes bigint
+);
+
+CREATE TYPE switchbackfn_leave_requests.refusal AS (
+	state text,
+	reason text
+);
+
+CREATE TYPE switchbackfn_leave_requests.rejection AS (
+	unit bigint,
+	reason text,
+	detail text,
+	clash boolean
+);
+
+CREATE TYPE switchbackfn_leave_requests.result AS (
+	n integer,
+	outcome text,
+	epoch bigint,
+	counter bigint,
+	record text,
+	key text[]
+);
+
+CREATE TYPE switchbackfn_leave_requests.row_0 AS (
+	employee_id bigint,
+	id bigint,
+	first_day date,
+	days integer,
+	reason text,
+	status text,
+	note text,
+	revision integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.shown AS (
+	employee_id bigint,
+	id bigint,
+	first_day date,
+	days integer,
+	reason text,
+	status text,
+	note text,
+	revision integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.step AS (
+	step integer,
+	key switchbackfn_leave_requests.key,
+	rekeyed boolean,
+	ended boolean,
+	record text
+);
+
+CREATE TYPE switchbackfn_leave_requests.tie AS (
+	id oid,
+	label text,
+	acts_on_delete boolean,
+	parent switchbackfn_leave_requests.counts,
+	child switchbackfn_leave_requests.counts
+);
+
+CREATE TYPE switchbackfn_leave_requests.written AS (
+	employee_id text,
+	id text,
+	first_day text,
+	days text,
+	reason text,
+	status text,
+	note text,
+	revision text
+);
+
+CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17099::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+
+CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION %I.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', TG_TABLE_SCHEMA, 'SELECT false');
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.require_shard(_number integer, _store text DEFAULT 'leave'::text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF _number <> 0 OR _store <> 'leave' THEN
+    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || 'leave-0' || ', not of ' || _store || '-' || _number;
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.zone() RETURNS text
+    LANGUAGE sql IMMUTABLE
+    AS $$SELECT NULL::text$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.added_rows(_keys switchbackfn_leave_requests.key[]) RETURNS SETOF switchbackfn_leave_requests.addition
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _table record;
+BEGIN
+  FOR _table IN
+    SELECT relation, key, identity, array_agg(name) AS names FROM "switchbackfn_leave_requests".added_columns
+    WHERE key || identity <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation))
+    GROUP BY 1, 2, 3
+  LOOP
+    RETURN QUERY EXECUTE format(
+      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s)
+       FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t',
+      "switchbackfn_leave_requests".as_texts(_table.identity), "switchbackfn_leave_requests".as_texts(_table.names), _table.relation,
+      (SELECT string_agg(format('t.%I = k.k%s', name, n), ' AND ') FROM unnest(_table.key) WITH ORDINALITY c(name, n)))
+    USING _keys, _table.relation;
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.additions_in(_parcel switchbackfn_leave_requests.parcel) RETURNS SETOF switchbackfn_leave_requests.addition
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT * FROM unnest(CASE WHEN starts_with(_parcel.unfit, '+')
+                            THEN (substr(_parcel.unfit, 2)::text[])[2]::"switchbackfn_leave_requests".addition[] END)
+$$;
+
+SET default_tablespace = '';
+
+SET default_table_access_method = heap;
+
+CREATE TABLE switchbackmv_leave_requests.fences (
+    slice integer NOT NULL,
+    link integer NOT NULL,
+    bucket integer NOT NULL,
+    epoch bigint NOT NULL,
+    authority boolean NOT NULL,
+    alone boolean NOT NULL,
+    stamp bigint NOT NULL,
+    declined bigint DEFAULT 0 NOT NULL,
+    boot text NOT NULL
+);
+
+CREATE FUNCTION switchbackfn_leave_requests.admit_writer(_open switchbackmv_leave_requests.fences[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _link record;
+  _told text := coalesce(current_setting('switchback.told_1038803020', true), '');
+  _is_own boolean := coalesce(current_setting('switchback.wrapped_1038803020', true), '') <> '';
+BEGIN
+  FOR _link IN SELECT link, min(epoch) AS epoch FROM unnest(_open) WHERE NOT alone GROUP BY link LOOP
+    IF NOT false THEN
+      IF (CASE WHEN "switchbackfn_leave_requests".is_port() THEN current_setting('switchback.dataset', true) = 'leave_requests'
+               ELSE _is_own END) IS NOT TRUE THEN
+        RAISE SQLSTATE 'SB421' USING
+          MESSAGE = format('switchback: until contract, SQL may write %s in this store only through the port, under that name', 'leave_requests'),
+          HINT = 'Connect to a router''s SQL port, with the dataset as the database.';
+      END IF;
+    ELSIF "switchbackfn_leave_requests".is_port() THEN
+      IF strpos(_told, format('<%s>', _link.link)) = 0 THEN
+        _told := set_config('switchback.told_1038803020', format('%s<%s>', _told, _link.link), true);
+        PERFORM "switchbackfn_leave_requests".note_port_writer();
+        PERFORM "switchbackfn_leave_requests".tell_port(json_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'parts', json_build_array(
+          json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[16])))));
+      END IF;
+    ELSIF "switchbackfn_leave_requests".is_agent() OR "switchbackfn_leave_requests".is_wrapper() OR _is_own THEN
+      -- Its write of another dataset has come here, and it must wait for await_carried.
+      IF NOT _is_own AND _told = '' THEN
+        _told := set_config('switchback.told_1038803020', 'on', true);
+        PERFORM set_config('switchback.reached', concat_ws(',', nullif(current_setting('switchback.reached', true), ''), (parse_ident('"switchbacksql_leave_requests"'))[1]), true);
+        PERFORM "switchbackfn_leave_requests".warn_of_reach((parse_ident('"switchbackfn_leave_requests"'))[1], pg_current_xact_id()) WHERE "switchbackfn_leave_requests".is_agent();
+      END IF;
+      -- It could not commit after cutover.
+      IF NOT "switchbackfn_leave_requests".is_agent() THEN
+        PERFORM "switchbackfn_leave_requests".list_writer("switchbackfn_leave_requests".writer_name() || ' through the wrapper of an earlier release');
+      END IF;
+    ELSIF true THEN
+      RAISE SQLSTATE 'SB421' USING
+        MESSAGE = format('switchback: %s is moving, and this write would be acknowledged with one copy', 'leave_requests'),
+        HINT = 'Connect to a router''s SQL port, with the dataset as the database.';
+    ELSE
+      PERFORM "switchbackfn_leave_requests".list_writer("switchbackfn_leave_requests".writer_name());
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.advance_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM FROM "switchbackfn_leave_requests".valid_fences JOIN "switchbackmv_leave_requests".links USING (link)
+  WHERE link = _link AND readmit = _readmit AND NOT reconciling AND NOT alone
+    AND (false OR verified_round > 0 AND (SELECT bool_and(copied) FROM "switchbackmv_leave_requests".ranges WHERE link = _link)
+                     AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences WHERE link = _link));
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  RETURN "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.advance_sequences(_past bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _name text;
+  _value bigint;
+  _step bigint;
+  _targets bigint[] := _past;
+BEGIN
+  IF NOT false THEN
+    _targets := "switchbackfn_leave_requests".with_unreported(_past);
+  END IF;
+  FOR _name, _value IN
+    SELECT name, target FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past, _targets) s(name, known, target)
+    WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
+  LOOP
+    _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
+    -- This changes nothing, but keeps nextval out between our read and our write.
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', _name, _step);
+    EXECUTE format(-- For format(), of a sequence, a value and its increment. In whole steps, so that a shard keeps to its own share of the values.
+'SELECT setval(%L, last_value + (%s - last_value + %3$s - 1) / %3$s * %3$s) FROM %1$s WHERE (last_value, is_called) < (%2$s, true)', _name, _value, _step);
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.agree(_keys json) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackfn_leave_requests".reading SET settled = NULL;
+  DELETE FROM "switchbackfn_leave_requests".agreed WHERE (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
+  INSERT INTO "switchbackfn_leave_requests".agreed SELECT * FROM "switchbackfn_leave_requests".facts()
+  WHERE definition IS NOT NULL AND (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.amendment() RETURNS integer
+    LANGUAGE sql STABLE
+    AS $$SELECT 0$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_jsonb(_value anyelement) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN to_jsonb(_value);
+EXCEPTION WHEN untranslatable_character OR invalid_text_representation THEN
+  RETURN regexp_replace(replace(to_json(_value)::text, E'\\\\', E'\\u005c'),
+                        E'\\\\u0000|\\\\ud[89ab]..(?!\\\\ud[c-f])|(?<!\\\\ud[89ab]..)\\\\ud[c-f]..', E'\\\\ufffd', 'gi');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_legible(_record switchbackfn_leave_requests.record) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN to_jsonb(_record);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_one_statement(_parts text[]) RETURNS text
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN (SELECT format('%s SELECT count(*) FROM (%s) written', string_agg(format('part_%s AS (%s RETURNING 1)', n, part), ', ' ORDER BY n),
+                        string_agg('TABLE part_' || n, ' UNION ALL ' ORDER BY n))
+          FROM unnest(_parts) WITH ORDINALITY listed(part, n));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_stored(k switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.key
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN coalesce((SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])), k);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_texts(_names text[]) RETURNS text
+    LANGUAGE sql IMMUTABLE
+    AS $$
+  SELECT format('jsonb_object(%L::text[], ARRAY[%s])', _names, string_agg(format('t.%I::text', name), ', ' ORDER BY n))
+  FROM unnest(_names) WITH ORDINALITY c(name, n)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.ask_for_readmit(_link integer, _run bigint, _xid bigint, _number integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_fences(250);
+  IF "switchbackfn_leave_requests".lock_lost(_link, _run, _xid, _number) THEN
+    UPDATE "switchbackmv_leave_requests".fences SET boot = '' WHERE link = _link;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.attach(_wait_ms integer, _link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_fences(_wait_ms);
+  UPDATE "switchbackfn_leave_requests".valid_fences SET epoch = _epoch, stamp = _epoch, alone = false WHERE link = _link AND alone AND epoch < _epoch;
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".note_unreported(_link);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.await_carried(_xid bigint) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '1s'
+    AS $$
+DECLARE
+  _links integer[] := ARRAY(SELECT link FROM "switchbackmv_leave_requests".links);
+  _keys "switchbackfn_leave_requests".key[] := ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackmv_leave_requests".outbox WHERE link = ANY (_links) AND xid = _xid);
+BEGIN
+  FOR _try IN 1 .. 600 LOOP
+    _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k
+                   WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0));
+    IF _keys = '{}' THEN
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+  RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.back_in_utc(_value anyelement) RETURNS anyelement
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _ignored text := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+BEGIN
+  RETURN _value;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.begin_held(_link integer) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN pg_catalog.concat(pg_catalog.set_config('switchback.held_1038803020', "switchbackfn_leave_requests".gaps(_link)::pg_catalog.text, true),
+                           pg_catalog.set_config('switchback.held_link_1038803020', _link::pg_catalog.text, true),
+                           pg_catalog.set_config('idle_in_transaction_session_timeout', '4000', true));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.begin_readmit(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_every_slice(_wait_ms, _link, _epoch);
+  IF false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority AND epoch < _epoch) THEN
+    PERFORM setval('"switchbackfn_leave_requests"' || '.reopens_by', extract(epoch FROM clock_timestamp() + interval '1 minute')::bigint);
+  END IF;
+  -- This waits for a clear that has passed its check.
+  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link FOR UPDATE;
+  IF "switchbackfn_leave_requests".record_run(_link, _epoch, _boot) THEN
+    UPDATE "switchbackmv_leave_requests".fences SET epoch = _epoch, authority = false, alone = false, stamp = _epoch WHERE link = _link;
+    UPDATE "switchbackmv_leave_requests".links SET readmit = _epoch, reconciling = true WHERE link = _link;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.begin_round(_link integer, _round bigint, _old_fingerprint text) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _open "switchbackmv_leave_requests".ranges;
+  _last "switchbackfn_leave_requests".key;
+BEGIN
+  UPDATE "switchbackmv_leave_requests".links SET round = _round, round_fingerprint = "switchbackfn_leave_requests".fingerprint() || _old_fingerprint WHERE link = _link AND round < _round;
+  IF FOUND THEN
+    UPDATE "switchbackmv_leave_requests".ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE link = _link;
+    -- What has been inserted since the last round gets a range with an end.
+    SELECT * INTO _open FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND upto IS NULL;
+    _last := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
+    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > "switchbackfn_leave_requests".key_of(_open.after)) THEN
+      UPDATE "switchbackmv_leave_requests".ranges SET upto = "switchbackfn_leave_requests".parts_of(_last) WHERE link = _link AND id = _open.id;
+      INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied) VALUES (_link, _open.id + 1, "switchbackfn_leave_requests".parts_of(_last), true);
+    END IF;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.begin_sql(_placement text) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+DECLARE
+  _open "switchbackmv_leave_requests".fences[] := "switchbackfn_leave_requests".enter_slices(false, CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM "switchbackmv_leave_requests".fences)
+                                                             ELSE ARRAY(SELECT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM (SELECT _placement::bigint AS k1) k) END);
+BEGIN
+  IF (SELECT generation FROM "switchback_leave_requests".state) <> 1 THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
+  END IF;
+  PERFORM set_config('switchback.wrapped_1038803020', CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
+          set_config('switchback.kept', concat_ws(',', 'switchback.wrapped_1038803020', 'switchback.told_1038803020', 'switchback.written_link_1038803020', 'switchback.queued_1038803020', 'switchback.captured', 'switchback.posts',
+                                        'switchback.wrapper'), true);
+  IF NOT false AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
+    RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
+      MESSAGE = 'switchback: after a move''s cutover, an earlier release''s DataSource wrapper cannot commit';
+  END IF;
+  RETURN (
+    SELECT json_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'mark', 0, 'parts', json_agg(part), 'undoable', false)
+    FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
+          FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
+          CROSS JOIN generate_series(0, 16 - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
+          GROUP BY l.link) part
+    HAVING count(*) > 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.behind_on(_link integer, _epoch bigint, _parcel switchbackfn_leave_requests.parcel) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
+    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
+      AND NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND (0 * 1 + 0 / 1)::integer = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.bind_guards() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _g record;
+BEGIN
+  FOR _g IN
+    SELECT * FROM (
+      SELECT tgname, member, tgconstraint, tgenabled, obj_description(g.oid, 'pg_trigger') AS comment, pg_get_triggerdef(g.oid) AS definition
+      FROM "switchback_leave_requests".state s, unnest(s.tables) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) m(member)
+      JOIN pg_trigger g ON tgrelid = member AND tgparentid = 0 AND NOT tgisinternal OFFSET 0) held
+    WHERE strpos(definition, '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)') > 0
+  LOOP
+    IF _g.tgconstraint <> 0 THEN
+      EXECUTE format('DROP TRIGGER %I ON %s', _g.tgname, _g.member);
+    END IF;
+    EXECUTE regexp_replace(replace(_g.definition, '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)', '-- It calls nothing of ours, or the user''s trigger would go with our schema.
+((current_setting(''switchback.landing_1038803020'', true) IS DISTINCT FROM ''on'') OR (-- A condition: the session has our role''s rights. current_user would not do, since in a cascade or a SECURITY DEFINER function it is the owner.
+pg_catalog.has_schema_privilege(
+  CASE WHEN pg_catalog.current_setting(''role'') OPERATOR(pg_catalog.=) ''none'' THEN SESSION_USER ELSE pg_catalog.current_setting(''role'')::pg_catalog.name END,
+  pg_catalog.to_regnamespace(''"switchback_leave_requests"'')::pg_catalog.oid, ''CREATE'') IS NOT TRUE))'), '^CREATE TRIGGER', 'CREATE OR REPLACE TRIGGER');
+    EXECUTE format('COMMENT ON TRIGGER %I ON %s IS %L', _g.tgname, _g.member, _g.comment);
+    IF _g.tgenabled <> 'O' THEN
+      EXECUTE format('ALTER TABLE %s %s TRIGGER %I', _g.member,
+                     CASE _g.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, _g.tgname);
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.blocks() RETURNS TABLE(name text, start bigint, most bigint, n bigint)
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN QUERY SELECT s.* FROM "switchbackmv_leave_requests".move m,
+    ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".marks SET whole_after = 9223372036854775807 WHERE link = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.bump(_keys switchbackfn_leave_requests.key[], _step integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchback_leave_requests".versions AS v
+  SELECT k.*, _step * (SELECT epoch FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer), _step * (coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0) + 1), 0 FROM unnest(_keys) k
+  ON CONFLICT (k1, k2) DO UPDATE
+  SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + _step, excluded.counter), mirrored = excluded.mirrored
+;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.bytes_of(_keys switchbackfn_leave_requests.key[], _most bigint) RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _bytes bigint := 0;
+BEGIN
+  FOR _from IN 1 .. cardinality(_keys) BY 16 LOOP
+    _bytes := _bytes + octet_length(("switchbackfn_leave_requests".read_out(_keys[_from:_from + 15]))._records::text);
+    EXIT WHEN _bytes > _most;
+  END LOOP;
+  RETURN _bytes;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.capture(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _open "switchbackmv_leave_requests".fences[];
+  _being_put text := "switchbackfn_leave_requests".keys_being_put();
+  _wrapped text := coalesce(current_setting('switchback.wrapped_1038803020', true), '');
+  _together CONSTANT boolean := true;
+BEGIN
+  IF _being_put IS NOT NULL THEN
+    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::"switchbackfn_leave_requests".key[])) THEN
+      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only';
+    END IF;
+    RETURN;
+  END IF;
+  _open := "switchbackfn_leave_requests".enter_slices(true, ARRAY(SELECT DISTINCT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM unnest(_keys) k));
+  PERFORM "switchbackfn_leave_requests".admit_writer(_open);
+  IF _wrapped NOT IN ('', 'all') AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
+  ELSIF false AND _wrapped <> '' AND "switchbackfn_leave_requests".is_agent() THEN
+    -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
+    IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+      RAISE INFO SQLSTATE '01SB1' USING MESSAGE = 'switchback: the transaction has written a further record';
+    END IF;
+    PERFORM "switchbackfn_leave_requests".keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".bump(_keys, 1), set_config('switchback.captured', 'on', true);
+  IF NOT false THEN
+    PERFORM "switchbackfn_leave_requests".hold_written(_keys);
+    RETURN;
+  END IF;
+  IF -- A condition: this transaction has been asked more often than the server has room for its subtransactions.
+pg_catalog.set_config('switchback.posts', (pg_catalog.concat('0', pg_catalog.current_setting('switchback.posts', true))::bigint
+  OPERATOR(pg_catalog.+) 1)::pg_catalog.text, true)::bigint OPERATOR(pg_catalog.>) 64 AND current_setting('switchback.landing_1038803020', true) IS DISTINCT FROM 'on' THEN
+    IF (SELECT -- A condition: this version row was written in a subtransaction.
+NOT v.xmin OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()::pg_catalog.xid FROM unnest(_keys[:1]) k, LATERAL (SELECT xmin FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v) THEN
+      INSERT INTO "switchbackfn_leave_requests".late_posts
+  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
+  FROM unnest(_keys) k, LATERAL (SELECT link FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone OFFSET 0) f,
+       LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v;
+      RETURN;
+    END IF;
+  END IF;
+  INSERT INTO "switchbackmv_leave_requests".outbox
+  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
+  FROM unnest(_keys) k, LATERAL (SELECT link FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone OFFSET 0) f,
+       LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.capture_mark(_table oid) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.catalog_mark(_objects oid[], _words name[]) RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET enable_seqscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    AS $$
+DECLARE
+  _top oid[] := ARRAY(SELECT to_regclass(name)::oid FROM unnest(ARRAY['public.leave_requests']::text[]) name);
+  _tables oid[];
+  _with_columns oid[];
+  _relations bigint;
+  _run text;
+  _others oid[];
+BEGIN
+  -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition) || _top,
+         sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
+         CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM "switchback_leave_requests".boot) END
+  INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
+  RETURN (
+  SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
+                   ARRAY(SELECT c::text FROM "switchbackfn_leave_requests".circumstances c))
+  FROM (
+-- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
+            SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
+  UNION ALL SELECT attrelid::text, concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_with_columns) AND attnum > 0
+  UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_top)
+  UNION ALL SELECT conrelid::text, concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_tables)
+  UNION ALL SELECT contypid::text, concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_others)
+  UNION ALL SELECT indrelid::text, concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_tables)
+  UNION ALL SELECT tgrelid::text, concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = ANY (_tables)
+  UNION ALL SELECT polrelid::text, concat(xmin, ctid) FROM pg_policy WHERE polrelid = ANY (_tables)
+  UNION ALL SELECT ev_class::text, concat(xmin, ctid) FROM pg_rewrite WHERE ev_class = ANY (_top)
+  UNION ALL SELECT stxrelid::text, concat(xmin, ctid) FROM pg_statistic_ext WHERE stxrelid = ANY (_tables)
+  UNION ALL SELECT inhparent::text, concat(xmin, ctid) FROM pg_inherits WHERE inhparent = ANY (_tables)
+  UNION ALL SELECT inhrelid::text, concat(xmin, ctid) FROM pg_inherits WHERE inhrelid = ANY (_top)
+  UNION ALL SELECT seqrelid::text, concat(xmin, ctid) FROM pg_sequence WHERE seqrelid = ANY (_with_columns)
+  UNION ALL SELECT objoid::text, concat(xmin, ctid) FROM pg_description WHERE objoid = ANY (_objects)
+  UNION ALL SELECT oid::text, concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (_others)
+  UNION ALL SELECT proname::text, oid::text FROM pg_proc WHERE proname = ANY (_words) AND oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback'
+  UNION ALL SELECT oid::text, concat(xmin, ctid) FROM pg_type WHERE oid = ANY (_others)
+  UNION ALL SELECT enumtypid::text, concat(xmin, ctid) FROM pg_enum WHERE enumtypid = ANY (_others)
+  UNION ALL SELECT oid::text, concat(xmin, ctid, pg_collation_actual_version(oid)) FROM pg_collation WHERE oid = ANY (_others)
+  UNION ALL SELECT oid::text, concat(xmin, ctid) FROM pg_namespace WHERE oid = ANY (_others)
+  UNION ALL SELECT oid::text, concat(xmin, ctid) FROM pg_extension WHERE oid = ANY (_others)
+  UNION ALL SELECT oid::text, concat(xmin, ctid) FROM pg_operator WHERE oid = ANY (_others)
+  UNION ALL SELECT '', concat(xmin, ctid) FROM pg_cast WHERE oid >= 16384
+  UNION ALL SELECT '', concat(xmin, ctid) FROM pg_auth_members WHERE (SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)
+  UNION ALL SELECT refobjid::text, objid::text FROM pg_depend
+            WHERE (refclassid, classid) = ('pg_namespace'::regclass, 'pg_proc'::regclass) AND refobjid = ANY (ARRAY[to_regnamespace('"switchbackix_leave_requests"')::oid])) r(subject, version));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.chunk_end(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _size integer) RETURNS switchbackfn_leave_requests.key
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _skip bigint := _size::bigint * 1 - 1;
+  _own "switchbackfn_leave_requests".key[] := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, _skip + 1)) k WHERE (0 * 1 + 0 / 1)::integer = _link);
+  _fitting integer := "switchbackfn_leave_requests".parcelful(_own);
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  IF _fitting IS NOT NULL THEN
+    RETURN _own[_fitting];
+  END IF;
+  RETURN (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".clear_entries(_link, _keys::"switchbackfn_leave_requests".key[], _epochs::bigint[], _counters::bigint[]);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.clear_entries(_link integer, _keys switchbackfn_leave_requests.key[], _epochs bigint[], _counters bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _ignored text := set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock_shared(1398227457, 1038803020)::text;
+BEGIN
+  DELETE FROM "switchbackmv_leave_requests".outbox WHERE ctid = ANY (ARRAY(
+    SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(k1, k2, epoch, counter),
+      LATERAL (SELECT ctid FROM "switchbackmv_leave_requests".outbox t
+               WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  IF FOUND THEN
+    _ignored := "switchbackfn_leave_requests".note_changed(_link, _keys);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.clear_own(_link integer, _parts text[], _epochs bigint[], _counters bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+  _ignored text := set_config('lc_monetary', 'C', true);
+BEGIN
+  -- Those came from a database that this one has been put back in the place of, and hold nothing that SQL has written
+  -- here since.
+  IF (SELECT max(epoch) FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link) < ANY (_epochs) THEN
+    RETURN false;
+  END IF;
+  RETURN "switchbackfn_leave_requests".clear_entries(_link, "switchbackfn_leave_requests".keys_of(_parts), _epochs, _counters);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.clock_word(_sql text) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _stretch record;
+  _text text;
+BEGIN
+  FOR _stretch IN SELECT DISTINCT * FROM "switchbackfn_leave_requests".made_into_times(_sql) LOOP
+    _text := _stretch.strings;
+    IF _stretch.written ~ '[(''$]' THEN
+      BEGIN
+        EXECUTE 'SELECT (' || _stretch.written || ')::text' INTO _text;
+      EXCEPTION WHEN OTHERS THEN
+        NULL;
+      END;
+    END IF;
+    _text := substring(lower(_text) FROM '\m(n\n*o\n*w|t\n*o\n*d\n*a\n*y|t\n*o\n*m\n*o\n*r\n*r\n*o\n*w|y\n*e\n*s\n*t\n*e\n*r\n*d\n*a\n*y)\M');
+    IF _text IS NOT NULL THEN
+      RETURN replace(_text, E'\n', '');
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _was_open boolean;
+BEGIN
+  _was_open := "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, _epochs);
+  -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
+  IF _was_open AND "switchbackfn_leave_requests".owes() THEN
+    IF false THEN
+      PERFORM "switchbackfn_leave_requests".send_owed(_link, NULL);
+    ELSIF "switchbackfn_leave_requests".owed_of(_link, 1) <> '{}' THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'the values of an added column have yet to reach the old store';
+    END IF;
+  END IF;
+  UPDATE "switchbackfn_leave_requests".valid_fences SET epoch = _epochs[bucket + 1], authority = false
+  WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".note_blocks_opened(_link);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.close_guard() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _cursor text;
+BEGIN
+  FOR _cursor IN SELECT name FROM pg_cursors
+                 WHERE starts_with(name, 'switchback_unsealed_') OR is_holdable AND creation_time >= now() LOOP
+    IF NOT starts_with(_cursor, 'switchback_unsealed_') THEN
+      RAISE feature_not_supported USING HINT = 'Close the cursor first, or declare it in another transaction.',
+        MESSAGE = 'switchback: until contract, a transaction that writes the dataset may keep no new cursor WITH HOLD';
+    ELSIF _cursor <> 'switchback_unsealed_1038803020' THEN
+      RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
+        MESSAGE = 'switchback: until contract, one transaction may not write two datasets that have moved here';
+    END IF;
+    EXECUTE format('CLOSE %I', _cursor);
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.collect_tombstones(_link integer, _from text[], _size integer) RETURNS text[]
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || set_config('synchronous_commit', 'off', true);
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _skip bigint := _size;
+  _upto "switchbackfn_leave_requests".key;
+BEGIN
+  _upto := (SELECT ROW(t.*)::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)) t);
+  DELETE FROM "switchback_leave_requests".versions WHERE ctid = ANY (ARRAY(
+    SELECT held.ctid FROM (SELECT (key).*, epoch, counter FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto))
+                           WHERE "switchbackfn_leave_requests".is_spent(key, epoch, counter) OFFSET 0) k,
+      LATERAL (SELECT ctid FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (k.epoch, k.counter) FOR UPDATE SKIP LOCKED) held
+    WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0)));
+  RETURN "switchbackfn_leave_requests".parts_of(_upto);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.column_names(_table oid, _numbers smallint[]) RETURNS text[]
+    LANGUAGE sql
+    AS $$
+  SELECT array_agg(attname::text ORDER BY array_position(_numbers, attnum)) FROM pg_attribute WHERE attrelid = _table AND attnum = ANY (_numbers)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.column_sets(_assignments text[], _columns bit varying[]) RETURNS TABLE(columns bit varying, list text, size bigint)
+    LANGUAGE sql IMMUTABLE
+    AS $$
+  SELECT bits, "switchbackfn_leave_requests".set_list(_assignments, bits), count(*) FROM unnest(_columns) bits WHERE bit_count(bits) > 0 GROUP BY bits
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.compare(_link integer, _parcel switchbackfn_leave_requests.parcel) RETURNS TABLE(key text[], theirs text, ours text, kind text)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".parts_of(i.key), concat(i.epoch, '.', i.counter), concat(coalesce(v.epoch, 0), '.', coalesce(v.counter, 0)), "switchbackfn_leave_requests".diagnose(i)
+    FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i CROSS JOIN LATERAL (SELECT (i.key).*) k
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+    WHERE (0 * 1 + 0 / 1)::integer = _link
+    UNION ALL
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k.*)::"switchbackfn_leave_requests".key), '0.0', '0.0',
+           'misplaced, for its placement names another old shard; no repair helps, so run rollback --all, move or delete it, and start again'
+    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) k WHERE (0 * 1 + 0 / 1)::integer <> _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.contract(_wait_ms integer, _link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_fences(_wait_ms);
+  IF (SELECT bool_and(authority AND NOT alone AND epoch <= _epoch) FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link) THEN
+    PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epoch);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '200ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
+  _written text[] := string_to_array(_parcel.records COLLATE "C", ')"(');
+  _records "switchbackfn_leave_requests".record[];
+  _unread text[];
+  _held "switchbackfn_leave_requests".item[];
+  _versions "switchbackfn_leave_requests".item[];
+  _expected integer;
+  _stored boolean := true;
+  _context text;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
+  UPDATE "switchbackmv_leave_requests".ranges SET copied_to = _ends, copied = _ends = upto, copied_records = copied_records + _parcel.size
+  WHERE link = _link AND id = _range AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+
+  SELECT * INTO _records, _unread FROM "switchbackfn_leave_requests".read_records(_written);
+  -- A row that SQL has put on the wrong old shard has the key of another link's record. It stays out, and verification names it.
+  IF EXISTS (SELECT FROM unnest(_records) r, LATERAL (SELECT r."employee_id", r."id") k(k1, k2) WHERE (0 * 1 + 0 / 1)::integer <> _link) THEN
+    _records := ARRAY(SELECT ROW(r.*)::"switchbackfn_leave_requests".record FROM unnest(_records) r, LATERAL (SELECT r."employee_id", r."id") k(k1, k2) WHERE (0 * 1 + 0 / 1)::integer = _link);
+  END IF;
+  _held := "switchbackfn_leave_requests".versions_between(_link, _after, _upto);
+  _versions := ARRAY(SELECT ROW(key, epoch, counter, NULL, 0, false)::"switchbackfn_leave_requests".item
+                     FROM (SELECT unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
+                     WHERE key NOT IN (SELECT key FROM unnest(_held)) AND (SELECT (0 * 1 + 0 / 1)::integer FROM (SELECT (v.key).*) k) = _link);
+  IF cardinality(_held) > 0 THEN
+    _records := ARRAY(WITH held AS (SELECT (key).* FROM unnest(_held))
+                      SELECT ROW(r.*)::"switchbackfn_leave_requests".record FROM unnest(_records) r WHERE (r."employee_id", r."id") NOT IN (TABLE held));
+  END IF;
+  _expected := cardinality(_held) + cardinality(_versions);
+
+  -- A hold point: whoever has this lock stops the copy between its read and its write.
+  PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(1398227458, 1038803020), set_config('lock_timeout', '10ms', true);
+  BEGIN
+    INSERT INTO "switchback_leave_requests".versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
+    PERFORM set_config('switchback.storing', '0', true);
+    INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q;
+    PERFORM set_config('switchback.storing', '', true);
+    SET CONSTRAINTS ALL IMMEDIATE;
+  EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+    GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+    IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+      RAISE;
+    END IF;
+    _stored := false;
+    _expected := cardinality(_held);
+  END;
+
+  -- A courier that meets these rows gives way, so this waits only for one that is storing others.
+  PERFORM set_config('lock_timeout', '200ms', true), "switchbackfn_leave_requests".lock_link(_link), set_config('lock_timeout', '10ms', true);
+  IF cardinality("switchbackfn_leave_requests".versions_between(_link, _after, _upto)) <> _expected THEN
+    RAISE serialization_failure USING MESSAGE = 'a newer record has landed in the chunk';
+  END IF;
+  -- These are ahead of their courier, which a restore of the old store may stop.
+  PERFORM "switchbackfn_leave_requests".note_changed(_link, ARRAY(SELECT key FROM unnest(_versions) WHERE epoch >= (SELECT "switchbackfn_leave_requests".first_mark(_link))));
+  IF NOT _stored THEN
+    PERFORM "switchbackfn_leave_requests".set_versions(_versions);
+    PERFORM "switchbackfn_leave_requests".store_items(_link, ARRAY(
+      SELECT ROW(ROW(r."employee_id", r."id"), coalesce(v.epoch, 0), coalesce(v.counter, 0), ROW(r.*), row_number() OVER (), false)::"switchbackfn_leave_requests".item
+      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (v."k1", v."k2") = (r."employee_id", r."id")));
+  END IF;
+  IF _unread IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".keep_unread(_link, _unread, _held, _versions);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.copy_out(_link integer, _from text[], _range_end text[], _size integer, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key;
+  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  IF cardinality(_stamps) < 16 THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
+  END IF;
+  ends := coalesce("switchbackfn_leave_requests".parts_of("switchbackfn_leave_requests".chunk_end(_link, _after, "switchbackfn_leave_requests".key_of(_range_end), _size)), _range_end);
+  _upto := "switchbackfn_leave_requests".key_of(ends);
+  SELECT 0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
+  FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto)) WHERE epoch > 0;
+  -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
+  SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(r);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.count_tombstones(_link integer, _from text[], _size integer, OUT tombstones bigint, OUT records bigint, OUT ends text[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _skip bigint := _size;
+  _upto "switchbackfn_leave_requests".key;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  _upto := (SELECT ROW(t.*)::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)) t);
+  ends := "switchbackfn_leave_requests".parts_of(_upto);
+  SELECT count(*) - count(living), count(living) INTO tombstones, records
+  FROM (SELECT (key).* FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto))) k
+  LEFT JOIN LATERAL (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) LIMIT 1) r(living) ON true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.counts_of(_table oid) RETURNS switchbackfn_leave_requests.counts
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- A server that does not count must be taken to have written.
+  _blind numeric := CASE WHEN current_setting('track_counts')::boolean THEN 0 ELSE random() END;
+BEGIN
+  RETURN (SELECT ROW(sum(pg_stat_get_xact_tuples_inserted(part)) + _blind, sum(pg_stat_get_xact_tuples_updated(part)) + _blind,
+                     sum(pg_stat_get_xact_tuples_deleted(part)) + _blind)::"switchbackfn_leave_requests".counts
+          FROM (SELECT _table UNION SELECT relid::oid FROM pg_partition_tree(_table)) t(part));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.cut_keys(OUT _records bigint, OUT _bounds switchbackfn_leave_requests.key[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size('public.leave_requests'), (SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree('public.leave_requests')), 1));
+  _sample "switchbackfn_leave_requests".key[];
+  _last "switchbackfn_leave_requests".key;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  _sample := ARRAY(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM public.leave_requests t TABLESAMPLE SYSTEM (_percent) ORDER BY t."employee_id", t."id");
+  _records := cardinality(_sample) * 100 / _percent;
+  _last := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
+  _bounds := ARRAY(
+    SELECT DISTINCT bound FROM (
+      SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
+      UNION ALL SELECT _last) b(bound)
+    WHERE (bound).k1 IS NOT NULL ORDER BY 1);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.decide(_answer switchbackfn_leave_requests.answer, k switchbackfn_leave_requests.key, _kind text, _if_match text[], _if_none_match text[]) RETURNS switchbackfn_leave_requests.answer
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _present boolean;
+  _shown boolean;
+  _tags text[];
+BEGIN
+  PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+  _present := FOUND;
+  -- A root row that was not there to lock may have come since, and must be seen together with its version.
+  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, ARRAY['*', CASE WHEN array_remove(_if_match || _if_none_match, '*') <> '{}' AND "switchbackfn_leave_requests".tags_stand()
+                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0))
+  INTO _present, _shown, _tags, _answer.counter
+  FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) v ON true;
+  _shown := _present AND _shown;
+  _answer.outcome := -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
+CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
+     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN _present AND _if_none_match && _tags THEN 'PRECONDITION_FAILED'
+     WHEN _kind = 'DELETE' THEN 'DELETED'
+     WHEN _shown THEN 'UPDATED'
+     ELSE 'CREATED' END;
+  IF _answer.outcome = 'NOT_FOUND' THEN
+    -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
+    PERFORM FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR KEY SHARE;
+  ELSIF _answer.outcome = 'PRECONDITION_FAILED' AND current_setting('synchronous_standby_names') <> '' THEN
+    PERFORM "switchbackfn_leave_requests".require_confirmed(ARRAY[k]);
+  END IF;
+  RETURN _answer;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.decide_sealed(_link integer, _run bigint, _xid bigint, _stamps bigint[], OUT landed boolean, OUT reached boolean) RETURNS record
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  IF 0 <> ANY (_stamps) THEN
+    PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_replace(_stamps, 0::bigint, NULL));
+  END IF;
+  INSERT INTO "switchbackmv_leave_requests".decisions AS d VALUES (_link, _run, _xid)
+  ON CONFLICT ON CONSTRAINT decisions_pkey DO UPDATE SET place = d.place
+  RETURNING d.place IS NOT NULL, d.reached INTO landed, reached;
+  PERFORM -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.deferred_triggers() RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
+          FROM pg_constraint k
+          WHERE CASE WHEN contype = 't' AND condeferred THEN
+            has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
+            AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
+            AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.detach(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_every_slice(_wait_ms, _link, _epoch);
+  IF "switchbackfn_leave_requests".record_run(_link, _epoch, _boot) THEN
+    -- A session that names this store has entered it even if it was closed.
+    PERFORM "switchbackfn_leave_requests".note_unreported(_link), "switchbackfn_leave_requests".serve_alone(_link, _epoch), "switchbackfn_leave_requests".turn_gate();
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.diagnose(_item switchbackfn_leave_requests.item) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  k "switchbackfn_leave_requests".key := _item.key;
+  _misfit boolean := EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2);
+  _records "switchbackfn_leave_requests".record[] := CASE WHEN NOT _misfit THEN ARRAY[_item.record] END;
+  _kind text;
+BEGIN
+  IF _item.unfit AND NOT _misfit THEN
+    RETURN 'unfit';
+  END IF;
+  SELECT string_agg(DISTINCT kind, ', ') INTO _kind FROM "switchbackfn_leave_requests".drift(ARRAY[k], _records);
+  IF _kind IS NULL AND NOT _misfit THEN
+    PERFORM "switchbackfn_leave_requests".require_same(ARRAY[k], _records, "switchbackfn_leave_requests".load_old(ARRAY[k]));
+  END IF;
+  RETURN _kind;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN 'unfit';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.digest(_link integer, _from text[], _range_end text[], _size integer, OUT ends text[], OUT size integer, OUT digest bigint) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key;
+  _records "switchbackfn_leave_requests".record[];
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  ends := coalesce(CASE WHEN _size > 0 THEN "switchbackfn_leave_requests".parts_of("switchbackfn_leave_requests".chunk_end(_link, _after, "switchbackfn_leave_requests".key_of(_range_end), _size)) END, _range_end);
+  _upto := "switchbackfn_leave_requests".key_of(ends);
+  size := 0;
+  IF true THEN
+    SELECT count(*), coalesce(bit_xor(hash), 0) INTO size, digest FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(hash);
+  ELSE
+    _records := "switchbackfn_leave_requests".records_between(_link, _after, _upto);
+    size := cardinality(_records);
+    IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".drift_between(_link, _after, _upto, _records)) THEN
+      digest := (SELECT coalesce(bit_xor(hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer)), 0) FROM unnest(_records) t);
+    END IF;
+  END IF;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  digest := NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.divide(_link integer, _epoch bigint, _records bigint, _bounds json) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".links SET total_records = _records
+  WHERE link = _link AND readmit = _epoch AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link);
+  IF FOUND THEN
+    INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, upto, copied)
+    SELECT _link, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
+    FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
+          FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.drift(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS SETOF switchbackfn_leave_requests.drift
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
+        CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
+        CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
+ FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.drift_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _records switchbackfn_leave_requests.record[]) RETURNS SETOF switchbackfn_leave_requests.drift
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
+        CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
+        CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
+ FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM setval("switchbackfn_leave_requests".slot(_link, n), 0) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n
+  WHERE "switchbackfn_leave_requests".slot(_link, n) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".empty_slots(_link);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.end_step(_step integer, _bytes bigint, _most bigint) RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _own bigint := pg_current_xact_id()::text;
+  _read record;
+  k "switchbackfn_leave_requests".key;
+BEGIN
+  FOR k IN SELECT k1, k2 FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step = _step AND NOT ended LOOP
+    _read := "switchbackfn_leave_requests".read_out(ARRAY[k]);
+    IF _read._unfit <> '{}' THEN
+      -- Its root row may come with the next statement.
+      UPDATE "switchbackfn_leave_requests".steps t SET step = _step + 1 WHERE xid = _own AND step = _step AND t."k1" = k.k1 AND t."k2" = k.k2;
+      CONTINUE;
+    END IF;
+    UPDATE "switchbackfn_leave_requests".steps t SET ended = true, record = _read._records[1]
+    WHERE xid = _own AND step = _step AND t."k1" = k.k1 AND t."k2" = k.k2
+    RETURNING _bytes + 100 + coalesce(octet_length(record), 0) INTO _bytes;
+    IF _bytes > _most THEN
+      UPDATE "switchbackfn_leave_requests".steps SET ended = false, record = NULL WHERE xid = _own AND step = _step;
+      EXIT;
+    END IF;
+  END LOOP;
+  RETURN _bytes + 2000;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020), set_config('switchback.landing_1038803020', 'on', true);
+  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL
+    OR "switchbackfn_leave_requests".is_mirror_at(_stamps[bucket + 1], epoch, authority))
+      FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link) <> 16 THEN
+    PERFORM "switchbackfn_leave_requests".require_valid(_link);
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.enter_slices(_writing boolean, _slices integer[]) RETURNS switchbackmv_leave_requests.fences[]
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _open "switchbackmv_leave_requests".fences[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227456, 1038803020);
+  IF _writing AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    PERFORM FROM "switchbackmv_leave_requests".fences WHERE slice = ANY (_slices) FOR SHARE;
+  END IF;
+  _open := ARRAY(SELECT ROW(f.*)::"switchbackmv_leave_requests".fences FROM "switchbackfn_leave_requests".valid_fences f WHERE slice = ANY (_slices) AND authority);
+  IF cardinality(_open) < cardinality(_slices) OR _open = '{}' THEN
+    IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences) THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the move did', HINT = 'Retry it.';
+    END IF;
+    -- An agent's write goes by the routes, and is sent again.
+    IF _writing AND NOT "switchbackfn_leave_requests".is_agent() AND "switchbackfn_leave_requests".outwait_readmit(_slices) THEN
+      RETURN "switchbackfn_leave_requests".enter_slices(_writing, _slices);
+    END IF;
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
+      HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';
+  END IF;
+  RETURN _open;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.epochs() RETURNS bigint[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF (SELECT generation FROM "switchback_leave_requests".state) <> 1 THEN
+    RAISE SQLSTATE 'SB410' USING MESSAGE = 'the functions have just been replaced';
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.exact_record_of(_written text) RETURNS switchbackfn_leave_requests.record
+    LANGUAGE plpgsql STABLE STRICT
+    AS $$
+DECLARE
+  _record "switchbackfn_leave_requests".record := "switchbackfn_leave_requests".record_of(_written);
+BEGIN
+  IF true AND _record::text <> _written THEN
+    RAISE data_exception USING MESSAGE = 'this store reads one of its values as another';
+  END IF;
+  RETURN _record;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.facts() RETURNS SETOF switchbackfn_leave_requests.fact
+    LANGUAGE plpgsql STABLE ROWS 100
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".facts_are_known() THEN
+    RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".known;
+  ELSE
+    RETURN QUERY SELECT * FROM unnest(("switchbackfn_leave_requests".read_facts()).facts)
+      UNION ALL SELECT holder, kind, name, NULL, NULL, NULL, mark, 'record', NULL, NULL FROM "switchbackfn_leave_requests".circumstances;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.facts_are_known() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN RETURN (SELECT catalog_mark = "switchbackfn_leave_requests".catalog_mark(objects, words) FROM "switchbackfn_leave_requests".reading);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fill_added() RETURNS trigger
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $_$
+DECLARE
+  _identity jsonb;
+  _values jsonb;
+BEGIN
+  EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', "switchbackfn_leave_requests".as_texts(TG_ARGV[0]::text[])) INTO _identity USING NEW;
+  _values := TG_ARGV[1]::jsonb -> _identity::text;
+  IF _values IS NOT NULL THEN
+    EXECUTE (
+      SELECT 'SELECT ' || string_agg(
+        CASE WHEN _values -> attname IS NULL THEN format('($1).%I', attname)
+             ELSE format('%L::%s', _values ->> attname, format_type(atttypid, atttypmod)) END, ', ' ORDER BY attnum)
+      FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped)
+    INTO NEW USING NEW;
+  END IF;
+  RETURN NEW;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  -- keep_added saves a value that its column cannot read.
+  RETURN NEW;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fingerprint() RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN RETURN (SELECT fingerprint FROM "switchbackfn_leave_requests".summary());
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fingerprint_once_rearmed() RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  WITH marked AS (
+    SELECT holder, kind, name, purpose, CASE WHEN kind = 'capture' THEN "switchbackfn_leave_requests".capture_mark(to_regclass(holder)) ELSE mark END AS mark FROM "switchbackfn_leave_requests".known)
+  SELECT md5(string_agg(concat_ws(' ', holder, kind, name, mark), ',' ORDER BY holder COLLATE "C", kind COLLATE "C", name COLLATE "C", purpose))
+FROM marked WHERE purpose IN ('record', 'mapping', 'capture')
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.finish_round(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link FOR UPDATE;
+  UPDATE "switchbackmv_leave_requests".links SET verified_round = round, verdict_fingerprint = round_fingerprint
+  WHERE link = _link AND verified_round < round AND (SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
+FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchbackmv_leave_requests".ranges WHERE link = _link) r);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fire_deferred(_triggers text) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _ignored text := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+BEGIN
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _triggers);
+  _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.first_mark(_link integer) RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT min(readmit) FROM "switchbackmv_leave_requests".marks WHERE link = _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fitting(_keys switchbackfn_leave_requests.key[], _bytes bigint) RETURNS integer
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _n integer := 0;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN (SELECT n FROM (SELECT row_number() OVER so_far AS n, sum(octet_length((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2)::text)) OVER so_far AS bytes
+                         FROM unnest(_keys) k WINDOW so_far AS (ROWS UNBOUNDED PRECEDING)) running
+          WHERE bytes > _bytes LIMIT 1);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  WHILE _bytes >= 0 AND _n < cardinality(_keys) LOOP
+    _n := _n + 1;
+    BEGIN
+      _bytes := _bytes - octet_length("switchbackfn_leave_requests".load_old(_keys[_n:_n])::text);
+    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+      NULL; -- What cannot be read is not sent.
+    END;
+  END LOOP;
+  RETURN CASE WHEN _bytes < 0 THEN _n END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.forget_unfenced(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".restamp(parts) FROM "switchbackfn_leave_requests".list_unfenced(_link, NULL) parts;
+  DELETE FROM "switchback_leave_requests".unfenced WHERE parts IN (SELECT "switchbackfn_leave_requests".list_unfenced(_link, NULL));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.gaps(_link integer) RETURNS bigint
+    LANGUAGE sql
+    AS $$
+  SELECT coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".gaps'), 0)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hand_over(k switchbackfn_leave_requests.key, r switchbackfn_leave_requests.record) RETURNS text[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY[k.k1::text, k.k2::text] || "switchbackix_leave_requests".made_from(CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END);
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_added_columns() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".has_added_columns_now();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_added_columns_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requests.key) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
+          FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_record(k switchbackfn_leave_requests.key) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_referred_values(_name text) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".references_to(_name, ARRAY['public.leave_requests']::text[]) WHERE acts AND NOT to_primary_key);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_statement_triggers_on_columns(_name text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN to_regclass(_name) IS NULL OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(_name) AND tgtype & 1 = 0 AND tgattr <> '');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_unique_rules(_table text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT count(*) > 1 FROM pg_index WHERE indrelid = to_regclass(_table) AND (indisunique OR indisexclusion));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_unsettled(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE link = ANY (_links) AND xid <> _own)
+      OR NOT EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE only_row AND "switchback_leave_requests".is_at_home(token));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_written() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+BEGIN
+  RETURN CASE WHEN _own IS NULL THEN false ELSE EXISTS (SELECT FROM "switchbackfn_leave_requests".steps WHERE xid = _own) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_written_own_tables() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
+           OR c.relpersistence <> 't'
+             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (ARRAY['public.leave_requests']::text[]::regclass[])));
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE(parts text[], hash bigint)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _records "switchbackfn_leave_requests".record[];
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  _records := "switchbackfn_leave_requests".records_between(_link, _after, _upto);
+  RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(key), NULL::bigint FROM "switchbackfn_leave_requests".drift_between(_link, _after, _upto, _records);
+  RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(ROW(r."employee_id", r."id")::"switchbackfn_leave_requests".key), hashtextextended(ROW(r.*)::text, 0) FROM unnest(_records) r;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(ROW(k.*)::"switchbackfn_leave_requests".key), NULL::bigint FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) k(k1, k2) WHERE (0 * 1 + 0 / 1)::integer = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.have_roots(_keys switchbackfn_leave_requests.key[]) RETURNS boolean[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL FROM unnest(_keys) k);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hides_domain() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    WITH RECURSIVE used(id) AS (
+      SELECT to_regtype('"switchbackfn_leave_requests"' || '.record')::oid
+      UNION
+      SELECT part FROM used JOIN pg_type t ON t.oid = id, LATERAL (
+        SELECT typelem UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) p(part)
+      WHERE part >= 16384)
+    SELECT FROM used JOIN pg_type t ON t.oid = id WHERE typtype = 'd');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hold_written(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _link integer;
+  _ignored text;
+BEGIN
+  IF current_setting('switchback.sealed_in_1038803020', true) <> '' THEN
+    RAISE feature_not_supported USING MESSAGE = 'switchback: a record was written after the transaction was sealed';
+  END IF;
+  FOR _link IN
+    WITH mirrored AS (
+      SELECT f.link, k.* FROM unnest(_keys) k,
+        LATERAL (SELECT link FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone OFFSET 0) f),
+    noted AS (
+      INSERT INTO "switchbackfn_leave_requests".steps SELECT pg_current_xact_id()::text::bigint, 0, k1, k2, false FROM mirrored
+      ON CONFLICT DO NOTHING)
+    SELECT DISTINCT link FROM mirrored
+  LOOP
+    _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
+  END LOOP;
+  IF _link IS NOT NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN
+    IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = 'switchback_unsealed_1038803020') THEN
+      -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
+      IF "switchbackfn_leave_requests".is_port() AND NOT "switchbackfn_leave_requests".holds_gate() THEN
+        _ignored := "switchbackfn_leave_requests".refuse_unsealed();
+      END IF;
+      EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', 'switchback_unsealed_1038803020', '"switchbackfn_leave_requests"');
+    END IF;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.holds_every_record(_link integer) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT bool_and(copied) FROM "switchbackmv_leave_requests".ranges WHERE link = _link) IS TRUE AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits WHERE link = _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.holds_gate() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_locks l, LATERAL (SELECT relname, relnamespace FROM pg_class WHERE oid = l.relation OFFSET 0) c
+    WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relname = 'gate'
+      AND c.relnamespace::regnamespace::text ~ '^"?switchbackgate_');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.holds_transactions(_link integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE link = _link AND xid <> 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hstore_text(_value jsonb) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE jsonb_typeof(_value)
+    WHEN 'object' THEN (SELECT to_jsonb(coalesce(string_agg(concat(
+        '"', regexp_replace(key, '["\\]', '\\\&', 'g'), '"=>', coalesce('"' || regexp_replace(value, '["\\]', '\\\&', 'g') || '"', 'NULL')), ','), ''))
+      FROM jsonb_each_text(_value))
+    WHEN 'array' THEN (SELECT coalesce(jsonb_agg("switchbackfn_leave_requests".hstore_text(value) ORDER BY n), '[]') FROM jsonb_array_elements(_value) WITH ORDINALITY e(value, n))
+    ELSE _value END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.in_slot(_link integer, _number integer) RETURNS bigint
+    LANGUAGE sql
+    AS $$
+  SELECT coalesce(pg_sequence_last_value("switchbackfn_leave_requests".slot(_link, _number)), 0)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_acting() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('switchback.acting_1038803020', true) <> '' THEN current_setting('switchback.acting_1038803020') = pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_leave_requests".password'), ')') ELSE false END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_agent() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (current_setting('application_name'::text) = 'switchback'::text);
+
+CREATE FUNCTION switchbackfn_leave_requests.is_bulk(_xid bigint) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE xid = _xid AND xid <> 0 OFFSET 20000);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_clash(_state text, _constraint text) RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT _state IN ('23505', '23P01')
+      OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]) AND attidentity = 'a')
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN (ROW(_epoch, _counter) > ROW(_than_epoch, _than_counter));
+
+CREATE FUNCTION switchbackfn_leave_requests.is_lost(_xid bigint) RETURNS boolean
+    LANGUAGE sql
+    AS $$
+  SELECT CASE WHEN _xid > 0 THEN pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted' ELSE false END
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_mirror_at(_stamp bigint, _epoch bigint, _authority boolean) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN ((_epoch = _stamp) AND (NOT _authority));
+
+CREATE FUNCTION switchbackfn_leave_requests.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]
+                   AND (boot = (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_plain() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".is_plain_now();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_plain_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (
+    WITH own(id, key) AS (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[]))
+    SELECT bool_and("switchbackfn_leave_requests".runs_nothing(parent.id) AND NOT EXISTS (
+      SELECT FROM pg_index WHERE indrelid = parent.id AND NOT indimmediate) AND NOT EXISTS (
+      SELECT FROM pg_constraint f LEFT JOIN own child ON child.id = f.conrelid,
+                  LATERAL (SELECT "switchbackfn_leave_requests".column_names(f.confrelid, f.confkey) = parent.key) refers(to_key)
+      WHERE f.contype = 'f' AND f.confrelid = parent.id
+        AND CASE WHEN child.id IS NULL THEN f.confdeltype NOT IN ('a', 'r') OR NOT (f.confupdtype = 'r' OR refers.to_key)
+                 ELSE NOT "switchbackfn_leave_requests".ties_to_record(f, child.key, parent.key) END))
+    FROM own parent);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_port() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (NOT (current_setting('switchback.port'::text, true) IS DISTINCT FROM 'on'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.is_portable(_keys switchbackfn_leave_requests.key[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN cardinality(_keys) > 20000 THEN false
+              ELSE "switchbackfn_leave_requests".bytes_of(_keys, 16777216) <= 16777216 END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_quiet(_name text) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".is_quiet_now(_name);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_quiet_now(_name text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _table regclass := to_regclass(_name);
+BEGIN
+  RETURN "switchbackfn_leave_requests".runs_nothing(_table)
+     AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_served(k switchbackfn_leave_requests.key) RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND authority)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_spent(k switchbackfn_leave_requests.key, _epoch bigint, _counter bigint) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ((EXISTS (SELECT FROM "switchbackmv_leave_requests".horizons h WHERE h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND (_epoch, _counter) <= (h.epoch, h.counter))
+           OR NOT false AND _epoch < "switchbackfn_leave_requests".first_mark((0 * 1 + 0 / 1)::integer))
+          AND NOT "switchbackfn_leave_requests".has_record(k) AND (false OR "switchbackfn_leave_requests".has_copied(k))) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_unconfirmed(_keys switchbackfn_leave_requests.key[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM "switchback_leave_requests".unconfirmed u
+    WHERE u.parts IS NULL AND _keys IS NULL OR EXISTS (
+      SELECT FROM unnest(CASE WHEN u.parts IS NULL THEN _keys ELSE "switchbackfn_leave_requests".keys_of(u.parts) END) k
+      WHERE (_keys IS NULL OR ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key = ANY (_keys))
+        AND (u.since IS NULL OR EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND age(t.xmin) <= age(u.since) OFFSET 0))));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_verified(_link integer) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT built FROM "switchbackmv_leave_requests".move) AND (SELECT verdict_fingerprint LIKE "switchbackfn_leave_requests".fingerprint() || '%' FROM "switchbackmv_leave_requests".links WHERE link = _link) IS TRUE
+     AND "switchbackfn_leave_requests".shape() = '' AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences WHERE link = _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_wrapper() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (NOT (current_setting('switchback.wrapper'::text, true) IS DISTINCT FROM 'on'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.journal_end(_link integer, _readmit bigint) RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce((SELECT place FROM "switchbackmv_leave_requests".journal WHERE link = _link ORDER BY place DESC LIMIT 1), 0)
+          FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit <= _readmit AND NOT reconciling
+            AND (SELECT bool_and(epoch >= _readmit AND NOT alone) FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_added(_parcel switchbackfn_leave_requests.parcel, _items switchbackfn_leave_requests.item[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _sent record;
+  _row jsonb;
+  _kept jsonb;
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
+    DELETE FROM "switchbackmv_leave_requests".added WHERE ctid = ANY (ARRAY(
+      SELECT (SELECT t.ctid FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k));
+  END IF;
+  IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
+    RETURN;
+  END IF;
+  FOR _sent IN SELECT key, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
+    _kept := '[]';
+    FOR _row IN SELECT jsonb_array_elements(_sent.rows) LOOP
+      IF _row -> 'returned' IS NULL THEN
+        _kept := _kept || _row;
+      ELSIF NOT "switchbackfn_leave_requests".put_added(_row, true) THEN
+        _kept := _kept || (_row - 'returned');
+        INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
+      END IF;
+    END LOOP;
+    INSERT INTO "switchbackmv_leave_requests".added SELECT (_sent.key).*, _sent.counter, "switchbackfn_leave_requests".amendment(), _kept WHERE _kept <> '[]';
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_as_misfits(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".vacate(ARRAY(SELECT key FROM unnest(_items)));
+  INSERT INTO "switchbackmv_leave_requests".misfits
+  SELECT _link, (key).*, "switchbackfn_leave_requests".label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  ON CONFLICT (k1, k2) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_to_link(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF current_setting('switchback.written_link_1038803020', true) NOT IN ('', _link::text) THEN
+    IF false THEN
+      PERFORM "switchbackfn_leave_requests".warn_of_reach((parse_ident('"switchbackfn_leave_requests"'))[1], pg_current_xact_id());
+      RETURN;
+    END IF;
+    RAISE feature_not_supported USING HINT = 'Use a transaction for each.',
+      MESSAGE = 'switchback: until contract, one transaction may not write records of two of the old store''s shards';
+  END IF;
+  PERFORM set_config('switchback.written_link_1038803020', _link::text, true);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_unread(_link integer, _unread text[], _held switchbackfn_leave_requests.item[], _versions switchbackfn_leave_requests.item[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _text text;
+  k "switchbackfn_leave_requests".key;
+BEGIN
+  FOREACH _text IN ARRAY _unread LOOP
+    k := (SELECT ROW(r."employee_id", r."id")::"switchbackfn_leave_requests".key FROM unnest(ARRAY[_text::"switchbackfn_leave_requests".written]) r);
+    CONTINUE WHEN k IN (SELECT key FROM unnest(_held)) OR (0 * 1 + 0 / 1)::integer <> _link;
+    PERFORM "switchbackfn_leave_requests".store_items(_link, ARRAY[ROW(k, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 1, true)::"switchbackfn_leave_requests".item])
+    FROM (SELECT) one LEFT JOIN unnest(_versions) v ON v.key = k;
+    UPDATE "switchbackmv_leave_requests".misfits t SET record = _text WHERE t."k1" = k.k1 AND t."k2" = k.k2;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.key_of(_parts text[]) RETURNS switchbackfn_leave_requests.key
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT ("switchbackfn_leave_requests".keys_of(_parts))[1]
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.key_path() RETURNS text
+    LANGUAGE sql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    RETURN current_setting('search_path'::text);
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_being_put() RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER') THEN nullif(current_setting('switchback.keys_being_put_1038803020', true), '') END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_between(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _limit bigint) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN ARRAY(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" LIMIT _limit)) t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_in_a_parcel(_parts text[]) RETURNS integer
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
+BEGIN
+  RETURN coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_in_default_partitions(_table regclass) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _query text := (
+    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t', (SELECT string_agg(format('t.%I', part), ', ') FROM unnest(columns) part),
+                             '"switchbackfn_leave_requests"', partdefid::regclass), ' UNION ALL ')
+    FROM "switchbackfn_leave_requests".record_keys, pg_partition_tree(_table) JOIN pg_partitioned_table ON partrelid = relid AND partdefid <> 0
+    WHERE to_regclass(relation) = _table);
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  IF _query IS NOT NULL THEN
+    EXECUTE format('SELECT ARRAY(SELECT DISTINCT key FROM (%s) found(key) LIMIT %s)', _query, 20000 + 1) INTO _keys;
+  END IF;
+  RETURN _keys;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_of(_parts text[]) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(SELECT ROW(_parts[i + 0]::bigint, _parts[i + 1]::bigint)::"switchbackfn_leave_requests".key FROM generate_series(1, cardinality(_parts), 2) i);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.knotted() RETURNS boolean[]
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN (
+    WITH own AS (SELECT row_number() OVER () AS n, * FROM (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) listed(id, key)),
+    tie AS (SELECT child.id AS child, parent.id AS parent, "switchbackfn_leave_requests".ties_to_record(f, child.key, parent.key) AS to_record
+            FROM pg_constraint f JOIN own child ON child.id = f.conrelid JOIN own parent ON parent.id = f.confrelid WHERE f.contype = 'f')
+    SELECT array_agg(EXISTS (SELECT FROM tie WHERE parent = own.id OR child = own.id AND NOT to_record) ORDER BY n)
+    FROM own WHERE EXISTS (SELECT FROM tie WHERE NOT to_record));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.label_of(k switchbackfn_leave_requests.key) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT array_to_string("switchbackfn_leave_requests".parts_of(k), '/')
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.land(_link integer, _parcel switchbackfn_leave_requests.parcel, OUT doubt text) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _began timestamptz := clock_timestamp();
+  _ignored text := "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]);
+BEGIN
+  -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
+  LOOP
+    BEGIN
+      _ignored := "switchbackfn_leave_requests".lock_link(_link);
+      _ignored := set_config('lock_timeout', CASE WHEN false THEN '500ms' ELSE '1ms' END, true);
+      doubt := "switchbackfn_leave_requests".store_newer(_link, _parcel);
+      _ignored := set_config('lock_timeout', '2s', true);
+      EXIT;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() >= _began + interval '2 seconds' THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+  _ignored := "switchbackfn_leave_requests".note_reaches(_parcel);
+  IF true THEN
+    PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]);
+  END IF;
+  -- An earlier landing of these records may not have reached the standbys. A row lock is logged, so the commit waits for them.
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link FOR KEY SHARE;
+  END IF;
+  _ignored := -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.land_own(_link integer, _epoch bigint, _counter bigint, _key text, _written text, _amendment text, _sequences text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+  k "switchbackfn_leave_requests".key;
+  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
+                          set_config('switchback.landing_1038803020', 'on', true), set_config('lc_monetary', 'C', true));
+BEGIN
+  IF false OR _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() THEN
+    RETURN false;
+  END IF;
+  k := _key;
+  _ignored := "switchbackfn_leave_requests".lock_link(_link);
+  _ignored := set_config('lock_timeout', '1ms', true);
+
+  INSERT INTO "switchback_leave_requests".versions AS v
+  SELECT k."k1", k."k2", _epoch, _counter, 0 FROM "switchbackfn_leave_requests".valid_fences f
+  WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.link = _link AND "switchbackfn_leave_requests".is_mirror_at(_epoch, f.epoch, f.authority)
+    AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".horizons h WHERE h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND (_epoch, _counter) <= (h.epoch, h.counter))
+    AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+  ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
+  WHERE "switchbackfn_leave_requests".is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  _ignored := "switchbackfn_leave_requests".store_one(k, "switchbackfn_leave_requests".exact_record_of(_written));
+  _ignored := "switchbackfn_leave_requests".note_changed(_link, ARRAY[k]);
+  IF true THEN
+    _ignored := "switchbackfn_leave_requests".note_sequences(_link, _sequences::bigint[]);
+  END IF;
+  _ignored := -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+  RETURN true;
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS switchbackfn_leave_requests.refusal
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _cut integer := position('\x00'::bytea IN _sealed);
+  _parcel "switchbackfn_leave_requests".parcel := convert_from(substr(_sealed, 1, _cut - 1), getdatabaseencoding())::"switchbackfn_leave_requests".parcel;
+  _steps "switchbackfn_leave_requests".step[] := nullif(convert_from(substr(_sealed, _cut + 1), getdatabaseencoding()), '');
+  _ignored text := "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]);
+  _items "switchbackfn_leave_requests".item[] := "switchbackfn_leave_requests".unpack(_parcel);
+  _refusal "switchbackfn_leave_requests".refusal;
+BEGIN
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step < 0) END) THEN
+    IF EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables()) THEN
+      RETURN ROW('54000', format(
+        'a trigger that stays in the old store must see each statement, and until contract one'
+        ' transaction''s may write %s in all, counting 2 kB for each; split it up',
+        pg_size_pretty(8388608::bigint)))::"switchbackfn_leave_requests".refusal;
+    END IF;
+  END IF;
+  -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
+  _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
+                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
+  IF _refusal.reason IS NOT NULL THEN
+    RETURN _refusal;
+  END IF;
+  _ignored := "switchbackfn_leave_requests".keep_added(_parcel, _items);
+  IF true THEN
+    _ignored := "switchbackfn_leave_requests".note_sequences_ahead(_link, _parcel.sequences::bigint[]);
+  END IF;
+  INSERT INTO "switchbackmv_leave_requests".decisions
+  VALUES (_link, _run, _xid, currval('"switchbackmv_leave_requests".places'), coalesce(current_setting('switchback.reached', true), '') <> '')
+  ON CONFLICT DO NOTHING;
+  IF NOT FOUND THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the transaction has been given up';
+  END IF;
+  _ignored := -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.least_epoch() RETURNS bigint
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".least_epoch_now();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.least_epoch_now() RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _epoch bigint := (SELECT epoch FROM "switchback_leave_requests".least_epoch
+                    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".overhauls) AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_columns WHERE has_new_values));
+BEGIN
+  IF _epoch IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table was truncated, rewritten or altered, and the shard waits for the controllers to readmit it';
+  END IF;
+  RETURN _epoch;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lend_values(_parcel switchbackfn_leave_requests.parcel) RETURNS text
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _table record;
+  _undoing text := '';
+BEGIN
+  FOR _table IN
+    SELECT to_regclass(c.relation) AS relation, c.identity,
+           jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
+    FROM "switchbackfn_leave_requests".additions_in(_parcel) a, jsonb_array_elements(a.rows) r, (
+      SELECT DISTINCT relation, identity FROM "switchbackfn_leave_requests".added_columns,
+        LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
+      JOIN pg_attribute ON attrelid = part
+      WHERE attname = name AND (attnotnull AND NOT atthasdef AND attidentity = '' OR EXISTS (
+        SELECT FROM pg_depend
+        WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+          AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
+               AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid AND (indisunique OR indisexclusion)))))) c
+    WHERE r -> 'returned' IS NOT NULL AND c.relation = r ->> 'relation'
+    GROUP BY 1, 2 ORDER BY 1
+  LOOP
+    EXECUTE format('CREATE TRIGGER switchback_lent BEFORE INSERT OR UPDATE ON %s FOR EACH ROW', _table.relation)
+      || format($call$ EXECUTE FUNCTION "switchbackfn_leave_requests".fill_added(%L, %L)$call$, _table.identity, _table.returned);
+    _undoing := _undoing || format('DROP TRIGGER switchback_lent ON %s;', _table.relation);
+  END LOOP;
+  RETURN _undoing;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer, _link integer DEFAULT NULL::integer, _largest integer DEFAULT NULL::integer) RETURNS SETOF switchbackfn_leave_requests.result
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _key "switchbackfn_leave_requests".key;
+  _keys "switchbackfn_leave_requests".key[];
+  _last "switchbackfn_leave_requests".key;
+  _listed integer := 0;
+  _passed integer := 0;
+  _result "switchbackfn_leave_requests".result;
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := "switchbackfn_leave_requests".require_confirmed(NULL);
+  END IF;
+  -- A page holds several links' records. Unless all of them are served alone, the agent checks its link's fence afterwards.
+  PERFORM "switchbackfn_leave_requests".epochs();
+  IF (SELECT count(*) FROM "switchbackfn_leave_requests".valid_fences WHERE alone AND epoch = _epochs[bucket + 1]) < (SELECT count(*) FROM "switchbackmv_leave_requests".fences) THEN
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[])::"switchbackfn_leave_requests".result;
+  END IF;
+  -- An empty page means the shard's end, so this goes on past root rows that give no record.
+  _last := ("switchbackfn_leave_requests".keys_of(_after))[1];
+  LOOP
+    _keys := "switchbackfn_leave_requests".keys_between(_last, NULL, CASE WHEN _keys IS NULL THEN _limit ELSE greatest(_limit, 1000) END);
+    EXIT WHEN _keys = '{}';
+    _last := _keys[cardinality(_keys)];
+    _passed := _passed + cardinality(_keys);
+    IF _link IS NOT NULL THEN
+      _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k WHERE (0 * 1 + 0 / 1)::integer = _link);
+    END IF;
+    FOREACH _key IN ARRAY _keys LOOP
+      SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0), to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text, "switchbackfn_leave_requests".parts_of(_key)
+      INTO _result
+      FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+      CONTINUE WHEN _result.record IS NULL;
+      -- The agent's reply escapes a record once more, which may double it. So a large one comes alone.
+      EXIT WHEN _listed > 0 AND octet_length(_result.record) > _largest / 4;
+      IF _largest IS NOT NULL AND getdatabaseencoding() <> 'UTF8' THEN
+        BEGIN
+          PERFORM convert_to(_result.record, 'UTF8');
+        EXCEPTION WHEN data_exception THEN
+          _result.outcome := 'NOT_UNICODE';
+        END;
+      END IF;
+      _max_bytes := _max_bytes - octet_length(_result.record);
+      IF _result.outcome = 'FOUND' AND octet_length(_result.record) > _largest / 4 THEN
+        IF octet_length(_result.record) > _largest OR octet_length(convert_to(to_json(_result.record)::text || to_json(_result.key)::text, 'UTF8')) > _largest THEN
+          _result.outcome := 'TOO_LARGE';
+        END IF;
+      END IF;
+      IF _result.outcome <> 'FOUND' THEN
+        _result.record := NULL;
+      END IF;
+      RETURN NEXT _result;
+      _listed := _listed + 1;
+      EXIT WHEN _max_bytes <= 0 OR _listed = _limit;
+    END LOOP;
+    EXIT WHEN _listed > 0;
+    IF _link IS NOT NULL AND _passed >= 100000 THEN
+      RETURN NEXT ROW(1, 'PASSED', 0::bigint, 0::bigint, NULL::text, "switchbackfn_leave_requests".parts_of(_last))::"switchbackfn_leave_requests".result;
+      EXIT;
+    END IF;
+  END LOOP;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := "switchbackfn_leave_requests".tell_listed(("switchbackfn_leave_requests".keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list_changed(_link integer, _epoch bigint, _marked bigint, _place bigint, _size integer, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _last bigint;
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".marks WHERE link = _link AND readmit = _marked AND whole_after <= _place) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its journal has just been trimmed';
+  END IF;
+  _last := (SELECT place + _size FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place > _place ORDER BY place LIMIT 1);
+  ends := (SELECT ARRAY[_last::text] WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place > _last));
+  parcel := "switchbackfn_leave_requests".versions_of(_link, _epoch, ARRAY(
+    SELECT DISTINCT unnest(keys::"switchbackfn_leave_requests".key[]) FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place > _place AND place <= _last)::text, false);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list_records(_link integer, _epoch bigint, _from text[], _size integer, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _skip bigint := _size;
+  _upto "switchbackfn_leave_requests".key;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  _upto := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
+  ends := "switchbackfn_leave_requests".parts_of(_upto);
+  SELECT count(*), NULL, array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO parcel
+  FROM (SELECT * FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) UNION SELECT k1, k2 FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) m) k
+  LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+  WHERE (0 * 1 + 0 / 1)::integer = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list_unfenced(_link integer, _size integer) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  RETURN QUERY SELECT u.parts FROM "switchback_leave_requests".unfenced u, unnest("switchbackfn_leave_requests".keys_of(u.parts)) k WHERE (0 * 1 + 0 / 1)::integer = _link ORDER BY u.parts LIMIT _size;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list_versions(_link integer, _epoch bigint, _since bigint, _from text[], _size integer, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key;
+  _skip bigint := _size;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  _upto := (SELECT ROW(t.*)::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)) t);
+  ends := "switchbackfn_leave_requests".parts_of(_upto);
+  SELECT count(*), NULL, array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key), array_agg(epoch), array_agg(counter) INTO parcel
+  FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) k WHERE (0 * 1 + 0 / 1)::integer = _link AND epoch >= _since;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.list_writer(_who text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _lately timestamptz := clock_timestamp() - interval '1 second';
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227461, 1038803020);
+  -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
+  IF current_setting('transaction_isolation') = 'serializable'
+     OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".writers WHERE at > _lately AND who = _who) THEN
+    INSERT INTO "switchbackmv_leave_requests".writers VALUES (_who, clock_timestamp());
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.load_old(_keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.record[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN ARRAY(SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) FROM unnest(_keys) k WHERE true);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.load_shown(_keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.shown[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN ARRAY(SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END FROM unnest("switchbackfn_leave_requests".load_old(_keys)) r);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_every_slice(_wait_ms integer, _link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, array_fill(_epoch, ARRAY[16]));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_fences(_wait_ms integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  PERFORM "switchbackfn_leave_requests".lock_gate(), "switchbackfn_leave_requests".lock_writers(_wait_ms), "switchbackfn_leave_requests".turn_gate();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _gate text;
+BEGIN
+  FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$' LOOP
+    EXECUTE format('LOCK %s.gate IN SHARE ROW EXCLUSIVE MODE', _gate);
+  END LOOP;
+EXCEPTION WHEN invalid_schema_name THEN
+  RAISE lock_not_available USING MESSAGE = 'another step has just passed the gate';
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_link(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _ignored text;
+BEGIN
+  _ignored := pg_advisory_xact_lock(4461624999284310016 + _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_lost(_link integer, _run bigint, _xid bigint, _number integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  IF "switchbackfn_leave_requests".in_slot(_link, _number) <> _xid THEN
+    RETURN false;
+  END IF;
+  PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_link, _number)::integer);
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".unfinished(_link) u
+    WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_roots(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE) locked;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_roots_first(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  k "switchbackfn_leave_requests".key;
+BEGIN
+  IF ARRAY['employee_id', 'id']::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass('public.leave_requests')) THEN
+    FOREACH k IN ARRAY _keys LOOP
+      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE SKIP LOCKED;
+      CONTINUE WHEN FOUND;
+      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR SHARE SKIP LOCKED;
+      CONTINUE WHEN FOUND;
+      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE;
+    END LOOP;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_slices(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  BEGIN
+    PERFORM set_config('lock_timeout', '3s', true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
+    IF NOT "switchbackfn_leave_requests".is_open_below(_link, _epochs) THEN
+      PERFORM pg_advisory_xact_lock(1398227460, 1038803020);
+      -- Another agent may have opened one meanwhile.
+      IF NOT "switchbackfn_leave_requests".is_open_below(_link, _epochs) THEN
+        RETURN false;
+      END IF;
+    END IF;
+  EXCEPTION WHEN lock_not_available THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'another call of an agent''s has yet to end';
+  END;
+  PERFORM "switchbackfn_leave_requests".lock_fences(_wait_ms);
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_tables() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK TABLE "switchbackfn_leave_requests".migration_in_progress_0 IN ACCESS SHARE MODE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_writers(_wait_ms integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  PERFORM pg_advisory_xact_lock(1398227460, 1038803020), pg_advisory_xact_lock(1398227456, 1038803020);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.made_into_times(_sql text) RETURNS TABLE(written text, strings text)
+    LANGUAGE plpgsql STABLE ROWS 3
+    AS $_$
+DECLARE
+  _raw text[];
+  _t text[];
+  _partner integer[];  -- of a parenthesis
+  _within integer[];   -- the parenthesis that a token is in
+  _open integer[] := '{}';
+  _types text[];
+  _parsers text[];
+  _names text[] := '{}';
+  _from integer;
+  _to integer;
+  _at integer;
+BEGIN
+  SELECT array_agg(m[1] || m[2] ORDER BY n), array_agg(lower(btrim(m[1], '"')) ORDER BY n) INTO _raw, _t
+  FROM regexp_matches(_sql, $re$(--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|[eE]'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|\$\$[^$]*\$\$|"[^"]*"|[[:alnum:]_]+|::|:=|[-<>=!~#?]?[<>=]>?|~\*|\S)(\s*)$re$, 'g')
+    WITH ORDINALITY found(m, n) WHERE m[1] !~ '^(--|/\*)';
+  _types := ARRAY(SELECT typname FROM pg_type WHERE typname = ANY (_t::name[]) AND (typcategory = 'D' OR typname ~ '^(date|ts|tstz)(multi)?range$'));
+  _parsers := ARRAY(SELECT proname FROM pg_proc p JOIN pg_type y ON y.oid = prorettype WHERE proname = ANY (_t::name[]) AND p.oid >= 16384 AND typcategory = 'D');
+  FOR _i IN 1 .. coalesce(cardinality(_t), 0) LOOP
+    _within[_i] := _open[1];
+    IF _t[_i] IN ('(', '[') THEN
+      _open := _i || _open;
+    ELSIF _t[_i] IN (')', ']') AND _open <> '{}' THEN
+      _partner[_i] := _open[1];
+      _partner[_open[1]] := _i;
+      _open := _open[2:];
+    END IF;
+  END LOOP;
+
+  -- First the casts and calls. Then what is given a name that those use, or that a column or variable of such a type has.
+  FOR _pass IN 1 .. 2 LOOP
+    FOR _i IN 1 .. coalesce(cardinality(_t), 0) LOOP
+      _from := NULL;
+      _at := CASE _t[_i - 1] WHEN '.' THEN _i - 3 ELSE _i - 1 END;
+      IF _t[_at] = 'as' AND (CASE _pass WHEN 1 THEN _t[_i] = ANY (_types) ELSE _t[_i] = ANY (_names) AND _within[_i] IS NOT NULL OR EXISTS (
+           SELECT FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attname = _t[_i]::name JOIN pg_type y ON y.oid = atttypid
+           WHERE c.oid = ANY (ARRAY(SELECT to_regclass(name) FROM unnest(ARRAY['public.leave_requests']::text[]) name)) AND typcategory = 'D') END) THEN
+        _to := _at - 1;
+        _from := _at;
+        WHILE _t[_from - 1] NOT IN (',', '(', ';', 'select') LOOP
+          _from := CASE WHEN _t[_from - 1] IN (')', ']') THEN coalesce(_partner[_from - 1], 1) ELSE _from - 1 END;
+        END LOOP;
+      ELSIF _pass = 2 THEN
+        IF _t[_i] = ':=' AND _t[_i - 2 : _i - 1] && (_names || _types) THEN
+          _from := _i + 1;
+          _to := coalesce(array_position(_t, ';', _i), 0) - 1;
+        END IF;
+      ELSIF _t[_i] = ANY (_types) AND _t[_at] = '::' THEN
+        _to := _at - 1;
+        LOOP
+          _from := least(_at - 1, _partner[_at - 1]);
+          IF _t[_from] IN ('(', '[') AND _t[_from - 1] ~ '^\w+$' AND _t[_from - 1] !~ '^(select|return|when|then|else|and|or|not|in|on|by|from|where)$' THEN
+            _from := _from - 1;
+          END IF;
+          _from := CASE _t[_from - 1] WHEN '.' THEN _from - 2 ELSE _from END;
+          _at := _from - 1;
+          EXIT WHEN _t[_at] IS DISTINCT FROM '::';
+        END LOOP;
+      ELSIF _t[_i] = ANY (_types || _parsers) THEN
+        _at := _i + 1;
+        WHILE _t[_at] IN ('with', 'without', 'time', 'zone') LOOP
+          _at := _at + 1;
+        END LOOP;
+        IF _t[_at] ~ '^(\(|e?''|\$\$)' THEN
+          _from := _at;
+          _to := coalesce(_partner[_at], _at);
+        ELSE
+          _names := _names || _t[_i - 1];
+        END IF;
+      END IF;
+      CONTINUE WHEN _from IS NULL;
+      _names := _names || CASE _pass WHEN 1 THEN _t[_from : _to] END;
+      written := CASE WHEN ';' <> ALL (_t[_from : _to]) THEN array_to_string(_raw[_from : _to], '') END;
+      -- Not those that are compared with, looked up or taken out.
+      strings := (SELECT string_agg(regexp_replace(_t[n], '^(e?''|\$\$)|(''|\$\$)$', '', 'g'), E'\n' ORDER BY n) FROM generate_series(_from, _to) n
+                  WHERE _t[n] ~ '^(e?''|\$\$)' AND (_t[n - 1] ~ '^([-<>=!~#?*]+|when|i?like)$' OR _t[_within[n] - 1] = 'in'
+                    OR _t[n - 1] = ',' AND (_t[_within[n] - 1] = 'nullif' OR _t[_within[n] - 1] ~ 'replace$' AND _t[n + 1] = ',')) IS NOT TRUE);
+      RETURN NEXT;
+    END LOOP;
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.make_home(_left text) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $_$
+DECLARE
+  _boot oid := ('"switchback_leave_requests"' || '.boot')::regclass;
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', '"switchback_leave_requests"', format(
+    'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
+    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%1$L), %4$L)',
+    '"switchback_leave_requests"' || '.boot', _boot, _left, rtrim(pg_relation_filepath(_boot), '0123456789')));
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.make_partition(_table regclass, _statement text) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _read record;
+  _rows jsonb[];
+BEGIN
+  EXECUTE _statement;
+EXCEPTION WHEN check_violation THEN
+  _keys := "switchbackfn_leave_requests".keys_in_default_partitions(_table);
+  IF (cardinality(_keys) BETWEEN 1 AND 20000 AND "switchbackfn_leave_requests".may_replace()) IS NOT TRUE
+     OR EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_among(ARRAY['public.leave_requests']::text[]::regclass[]::oid[] || ARRAY(SELECT relid::oid FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]) t(whole), pg_partition_tree(whole)))) THEN
+    RAISE;
+  END IF;
+  _read := "switchbackfn_leave_requests".read_out(_keys);
+  IF _read._unfit <> '{}' THEN
+    RAISE;
+  END IF;
+  _rows := ARRAY(SELECT "switchbackfn_leave_requests".rows_of(key) FROM (SELECT unnest(_keys) AS key) k);
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  PERFORM "switchbackfn_leave_requests".put(_keys, '{}', false);
+  EXECUTE _statement;
+  PERFORM "switchbackfn_leave_requests".put(_keys, _read._records, false);
+  PERFORM set_config('switchback.landing_1038803020', '', true);
+  -- A column of the new store's own is in no record.
+  IF EXISTS (SELECT FROM (SELECT unnest(_keys) AS key, unnest(_rows) AS was) k, "switchbackfn_leave_requests".rows_of(key) now WHERE NOT (now @> was AND now <@ was)) THEN
+    RAISE;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.mark_new_partitions() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchback_leave_requests".partition_marks
+  SELECT g.oid, relation, g.xmin::text
+  FROM "switchback_leave_requests".trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
+  JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
+  ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.may_replace() RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT (SELECT shape FROM "switchback_leave_requests".state) = "switchbackfn_leave_requests".shape() AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables())
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.may_store(_acting name) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    AS $$
+BEGIN
+  RETURN (-- A condition: the session has our role's rights. current_user would not do, since in a cascade or a SECURITY DEFINER function it is the owner.
+pg_catalog.has_schema_privilege(
+  CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none' THEN SESSION_USER ELSE pg_catalog.current_setting('role')::pg_catalog.name END,
+  pg_catalog.to_regnamespace('"switchback_leave_requests"')::pg_catalog.oid, 'CREATE') OR false) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.merge_patch(_target jsonb, _patch jsonb) RETURNS jsonb
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  IF jsonb_typeof(_patch) <> 'object' THEN
+    RETURN _patch;
+  END IF;
+  RETURN (SELECT coalesce(jsonb_object_agg(key, CASE WHEN p.value IS NULL THEN t.value ELSE "switchbackfn_leave_requests".merge_patch(t.value, p.value) END), '{}')
+          FROM jsonb_each(CASE WHEN jsonb_typeof(_target) = 'object' THEN _target ELSE '{}' END) t
+          FULL JOIN jsonb_each(_patch) p USING (key)
+          WHERE p.value IS DISTINCT FROM 'null');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.misfits_between(_link integer, _from text[], _ends text[]) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+BEGIN
+  RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(ROW(k1, k2)::"switchbackfn_leave_requests".key) FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) m;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.must_prepare() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
+                     WHEN "switchbackfn_leave_requests".has_written_own_tables() THEN 'also writes other tables' END;
+BEGIN
+  IF _what IS NULL THEN
+    RETURN false;
+  END IF;
+  _what := format('switchback: until contract, a transaction that writes the dataset and %s must be prepared', _what);
+  IF current_setting('max_prepared_transactions') = '0' THEN
+    RAISE feature_not_supported USING MESSAGE = _what,
+      HINT = 'Set max_prepared_transactions on the new store''s servers, and restart them.';
+  ELSIF NOT pg_has_role(_role, CASE WHEN current_setting('server_version_num')::integer < 160000 THEN 'MEMBER' ELSE 'SET' END) THEN
+    -- Only the role that prepared a transaction may finish it.
+    RAISE feature_not_supported USING MESSAGE = _what || ', and the agents could not finish one of this role''s',
+      HINT = format('In the new store, run GRANT %I TO %I.', _role, current_user);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.new_gate_name() RETURNS text
+    LANGUAGE sql
+    RETURN quote_ident(('switchbackgate_leave_requests_'::text || "left"((gen_random_uuid())::text, 7)));
+
+CREATE FUNCTION switchbackfn_leave_requests.next_batch(_batches refcursor) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STRICT
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  FETCH _batches INTO _keys;
+  IF NOT FOUND THEN
+    CLOSE _batches;
+  END IF;
+  RETURN _keys;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_blocks_opened(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  -- A design of format 1 gives no start, and has the cap just below it.
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(SELECT coalesce(start, seqmax) FROM "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n))
+  WHERE false AND true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _place bigint;
+BEGIN
+  FOR _i IN 1 .. coalesce(cardinality(_keys), 0) LOOP
+    _place := nextval('"switchbackmv_leave_requests".places');
+  END LOOP;
+  IF _place IS NOT NULL THEN
+    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, _place, _keys::text);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_columns() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  WITH altered AS MATERIALIZED (TABLE "switchbackfn_leave_requests".altered_columns),
+  noted AS (
+    INSERT INTO "switchback_leave_requests".columns SELECT relation, name, place, altered_by, files, home, definition, lazy FROM altered ORDER BY 1, 2
+    ON CONFLICT (relation, name) DO UPDATE
+    SET (place, altered_by, files, home, definition, lazy) = (excluded.place, excluded.altered_by, excluded.files, excluded.home, excluded.definition, excluded.lazy))
+  INSERT INTO "switchback_leave_requests".overhauls SELECT FROM altered WHERE has_new_values LIMIT 1;
+  IF FOUND THEN
+    -- One epoch will do for a rewrite and its new types.
+    DELETE FROM "switchback_leave_requests".forms WHERE kind = 'field types';
+  END IF;
+  PERFORM "switchbackfn_leave_requests".note_forms();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_facts() RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _unchanged boolean := "switchbackfn_leave_requests".facts_are_known();
+BEGIN
+  -- It is null in a call that began before these functions were made.
+  IF _unchanged IS NULL OR _unchanged AND (SELECT confirmed AND settled IS NOT NULL FROM "switchbackfn_leave_requests".reading) THEN
+    RETURN;
+  END IF;
+  PERFORM FROM "switchbackfn_leave_requests".reading FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  -- One statement, so that the mark is of the snapshot that the facts are.
+  WITH read AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".read_facts()),
+  earlier AS (DELETE FROM "switchbackfn_leave_requests".known RETURNING *),
+  later AS (
+    INSERT INTO "switchbackfn_leave_requests".known SELECT f.* FROM read, unnest(read.facts) f
+    UNION ALL SELECT holder, kind, name, NULL, NULL, NULL, mark, 'record', NULL, NULL FROM "switchbackfn_leave_requests".circumstances RETURNING *),
+  moved AS (
+    SELECT DISTINCT CASE WHEN kind = 'storage' AND e.mark IS NOT NULL AND l.mark IS NOT NULL THEN format('%s was rewritten', holder)
+                         WHEN kind = 'storage' THEN format('the table %s came or went', holder)
+                         WHEN kind = 'run' AND e.mark IS NOT NULL AND l.mark IS NOT NULL
+                           THEN format('the server has restarted, and %s is unlogged, so a crash would have emptied it', holder)
+                         WHEN kind = 'run' THEN format('%s was made unlogged or logged', holder)
+                         WHEN kind = 'capture' THEN format('one of our triggers on %s was disabled or changed', holder)
+                         WHEN root_of IS NULL AND holder NOT LIKE 'the %' THEN format('the %s %s changed', kind, holder)
+                         ELSE format('the %s of %s changed', rtrim(kind || ' ' || name), holder) END AS words
+    FROM (SELECT *, root AS root_of FROM earlier WHERE purpose IN ('record', 'mapping', 'capture')) e
+    FULL JOIN (SELECT holder, kind, name, purpose, mark FROM later WHERE purpose IN ('record', 'mapping', 'capture')) l USING (holder, kind, name, purpose)
+    WHERE e.mark IS DISTINCT FROM l.mark AND EXISTS (SELECT FROM earlier) AND (kind <> 'column' OR e.mark IS NOT NULL) ORDER BY 1 LIMIT 5)
+  UPDATE "switchbackfn_leave_requests".reading r SET catalog_mark = "switchbackfn_leave_requests".catalog_mark(read.objects, read.words), objects = read.objects, words = read.words, confirmed = _unchanged,
+    last_change = coalesce((SELECT string_agg(words, '; ') FROM moved), r.last_change)
+  FROM read;
+  -- What needs nobody's word is agreed unasked, so that taking it back later is a change too. A rule that one
+  -- layout has added for itself is not, and may go again.
+  PERFORM "switchbackfn_leave_requests".agree(json_agg(r) FILTER (WHERE NOT own_rule))
+  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN ('constraint', 'index', 'NOT NULL on') AND NOT with_holder AS own_rule FROM "switchbackfn_leave_requests".redefined) r HAVING NOT bool_or(unsettled);
+  UPDATE "switchbackfn_leave_requests".reading SET (fingerprint, settled) = (SELECT fingerprint, settled FROM "switchbackfn_leave_requests".summed_up);
+EXCEPTION WHEN lock_not_available THEN
+  IF NOT _unchanged THEN
+    RAISE;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_forms() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  WITH altered AS MATERIALIZED (TABLE "switchbackfn_leave_requests".altered_forms),
+  gone AS (DELETE FROM "switchback_leave_requests".forms WHERE (kind, id) IN (SELECT kind, id FROM altered WHERE form IS NULL)),
+  noted AS (
+    INSERT INTO "switchback_leave_requests".forms SELECT kind, id, form, ('"switchback_leave_requests"' || '.forms')::regclass::oid FROM altered WHERE form IS NOT NULL ORDER BY 1, 2
+    ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form, home = excluded.home)
+  INSERT INTO "switchback_leave_requests".forms SELECT 'owed', 0, '{}' FROM altered WHERE changes_records LIMIT 1 ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_port_writer() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  _serializable boolean := current_setting('transaction_isolation') = 'serializable';
+  _who text := ROW(1, _role, _serializable);
+BEGIN
+  IF strpos(coalesce(current_setting('switchback.noted_writers_1038803020', true), ''), _who) = 0
+     AND pg_try_advisory_xact_lock(1398227489, hashtext('"switchbackfn_leave_requests"' || _who)) THEN
+    BEGIN
+      INSERT INTO "switchbackmv_leave_requests".port_writers VALUES (_role, _serializable) ON CONFLICT DO NOTHING;
+    EXCEPTION WHEN serialization_failure THEN
+      NULL; -- It is there, though this snapshot does not show it.
+    END;
+    PERFORM set_config('switchback.noted_writers_1038803020', concat(current_setting('switchback.noted_writers_1038803020', true), _who), false);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_reaches(_parcel switchbackfn_leave_requests.parcel) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _schemas text[] := string_to_array(current_setting('switchback.reached', true), ',');
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".reaches) THEN
+    PERFORM "switchbackfn_leave_requests".warn_of_reach(name, xid) FROM (
+      SELECT DISTINCT unnest(r.schemas) AS name, r.xid
+      FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter),
+        LATERAL (SELECT * FROM "switchbackmv_leave_requests".reaches t
+                 WHERE parts = "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
+                   AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0) r) earlier;
+  END IF;
+  IF _schemas <> '{}' THEN
+    INSERT INTO "switchbackmv_leave_requests".reaches AS t
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), k.epoch, k.counter, _schemas, pg_current_xact_id()
+    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+    ON CONFLICT (parts) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, schemas = excluded.schemas,
+      xid = excluded.xid
+    WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_record(_names text[], _types text[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  WITH now(kind, form) AS (VALUES ('field names', _names), ('field types', ARRAY(
+    SELECT CASE WHEN id = 'varchar'::regtype THEN 'text'::regtype::oid WHEN id < 16384 THEN id END::text
+    FROM unnest(_types) type, LATERAL (SELECT to_regtype(type)::oid) t(id)))),
+  noted AS (INSERT INTO "switchback_leave_requests".forms SELECT kind, 0, form FROM now ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form)
+  INSERT INTO "switchback_leave_requests".forms SELECT 'owed', 0, '{}' FROM now JOIN "switchback_leave_requests".forms was USING (kind) WHERE was.form <> now.form LIMIT 1 ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_sequences(_link integer, _peer bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
+  WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_sequences_ahead(_link integer, _peer bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".links, unnest(peer_sequences, _peer) s(known, told)
+             WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
+    PERFORM "switchbackfn_leave_requests".note_sequences(
+      _link, ARRAY(SELECT _peer[n] + least(1000, greatest(most - _peer[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n));
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_step(_keys switchbackfn_leave_requests.key[], _rekeyed boolean, _ends boolean, _statement text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _so_far "switchbackfn_leave_requests".progress := nullif(current_setting('switchback.progress_1038803020', true), '')::"switchbackfn_leave_requests".progress;
+  _own bigint := pg_current_xact_id()::text;
+  -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
+  _most bigint := CASE WHEN current_setting('switchback.writer_1038803020', true) = 'routed' THEN 16777216
+    WHEN true THEN 8388608 ELSE -1 END;
+BEGIN
+  -- It is the first, or RESET ALL has come between.
+  IF _so_far.step IS NULL THEN
+    SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
+    FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step > 0;
+  END IF;
+  IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
+    _so_far.step := _so_far.step + 1;
+    IF _so_far.bytes > _most AND _most >= 0 THEN
+      INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
+    END IF;
+  END IF;
+  IF _so_far.bytes <= _most OR _rekeyed THEN
+    INSERT INTO "switchbackfn_leave_requests".steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
+    ON CONFLICT (xid, step, k1, k2) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
+  END IF;
+  IF _so_far.bytes <= _most AND _ends THEN
+    _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _so_far.bytes, _most);
+  END IF;
+  PERFORM set_config('switchback.progress_1038803020', ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_unconfirmed(_parts text[], _since xid) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+BEGIN
+  -- A key that does not parse failed its write, and as a note would fail every read.
+  PERFORM set_config('synchronous_commit', 'local', true), cardinality("switchbackfn_leave_requests".keys_of(_parts));
+  INSERT INTO "switchback_leave_requests".unconfirmed (parts, since) SELECT _parts, _since WHERE current_setting('synchronous_standby_names') <> '';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_unreported(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, "switchbackfn_leave_requests".with_unreported(peer_sequences)) FROM "switchbackmv_leave_requests".links WHERE link = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_unsent() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  INSERT INTO "switchback_leave_requests".unfenced (parts, epoch, counter, existed)
+  SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), k.epoch, k.counter, true FROM "switchback_leave_requests".versions k
+  WHERE (k."k1", k."k2") IN (SELECT k1, k2 FROM "switchbackmv_leave_requests".outbox)
+  ON CONFLICT (parts) DO NOTHING;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_verified(_link integer, _range integer, _round bigint, _readmit bigint, _from text[], _ends text[], _size integer, _parts text[], _kinds text[]) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+BEGIN
+  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
+  PERFORM FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND id = _range FOR UPDATE;
+  UPDATE "switchbackmv_leave_requests".ranges SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto, verified_records = verified_records + _size
+  WHERE link = _link AND id = _range AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from
+    AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND round = _round AND readmit = _readmit);
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  DELETE FROM "switchbackmv_leave_requests".differences WHERE ctid = ANY (ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.ctid FROM "switchbackmv_leave_requests".differences t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".differences t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".differences t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".differences t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)));
+  INSERT INTO "switchbackmv_leave_requests".differences
+  SELECT _link, (key).*, "switchbackfn_leave_requests".label_of(key), kind FROM (SELECT unnest("switchbackfn_leave_requests".keys_of(_parts)) AS key, unnest(_kinds) AS kind) d;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.record_direct_writer() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+DECLARE
+  _who text := "switchbackfn_leave_requests".writer_name();
+  _day date := now();
+  _known boolean := false;
+BEGIN
+  -- Serializable writers that read the list would fail each other.
+  IF current_setting('transaction_isolation') <> 'serializable' THEN
+    _known := EXISTS (SELECT FROM "switchback_leave_requests".direct_writers WHERE (who, day) = (_who, _day));
+  END IF;
+  IF NOT _known THEN
+    IF NOT pg_try_advisory_xact_lock(1398227489, hashtext('leave_requests' || _who)) THEN
+      RETURN false;
+    END IF;
+    BEGIN
+      INSERT INTO "switchback_leave_requests".direct_writers VALUES (_who, _day) ON CONFLICT DO NOTHING;
+    EXCEPTION WHEN serialization_failure THEN
+      -- It is there, though this snapshot does not show it.
+      NULL;
+    END;
+  END IF;
+  RETURN set_config('switchback.recorded_1038803020', "switchbackfn_leave_requests".writer_today(), false) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tell_port_of_index() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".tell_port("switchbackix_leave_requests".ticket()::json);
+  RETURN set_config('switchback.told_of_index_1038803020', 'on', true) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.writer_today() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN concat(SESSION_USER, current_setting('application_name'::text), floor((date_part('epoch'::text, now()) / (86400)::double precision)));
+
+CREATE FUNCTION switchbackfn_leave_requests.note_writer() RETURNS boolean
+    LANGUAGE sql
+    RETURN CASE WHEN switchbackfn_leave_requests.is_port() THEN ((current_setting('switchback.told_of_index_1038803020'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_leave_requests"'::text) IS NULL) OR switchbackfn_leave_requests.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_1038803020'::text, true) = switchbackfn_leave_requests.writer_today()) OR switchbackfn_leave_requests.is_agent() OR switchbackfn_leave_requests.is_wrapper() OR switchbackfn_leave_requests.record_direct_writer()) END;
+
+CREATE FUNCTION switchbackfn_leave_requests.notice_overhaul() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM FROM "switchback_leave_requests".state WHERE generation = 1 FOR NO KEY UPDATE SKIP LOCKED;
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".note_columns();
+    DELETE FROM "switchback_leave_requests".boot WHERE admitted AND EXISTS (SELECT FROM "switchback_leave_requests".overhauls);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.notice_restore() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _left text;
+BEGIN
+  PERFORM FROM "switchback_leave_requests".state FOR NO KEY UPDATE;
+  DELETE FROM "switchback_leave_requests".boot WHERE NOT "switchback_leave_requests".is_at_home(token) RETURNING token INTO _left;
+  IF NOT "switchback_leave_requests".is_at_home('none') THEN
+    PERFORM "switchbackfn_leave_requests".make_home(coalesce(_left, ''));
+  END IF;
+  PERFORM "switchbackfn_leave_requests".turn_gate();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.noticed_deletes() RETURNS numeric
+    LANGUAGE sql
+    AS $$
+  SELECT sum(("switchbackfn_leave_requests".counts_of(relation)).deleted) FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) relation
+  WHERE relation IN (SELECT "switchbackfn_leave_requests".triggered_tables()) OR (SELECT shape FROM "switchback_leave_requests".state) <> "switchbackfn_leave_requests".shape()
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.nulls_for_objects(_fields jsonb) RETURNS jsonb
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce(jsonb_object_agg(key, NULL::text), '{}') FROM jsonb_each(_fields) WHERE jsonb_typeof(value) = 'object');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.old_is_ahead() RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$SELECT false$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.one_key_of(_parts text[]) RETURNS switchbackfn_leave_requests.key
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ROW(_parts[1]::bigint, _parts[2]::bigint)::"switchbackfn_leave_requests".key;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.open(_wait_ms integer, _link integer, _epochs bigint[], _occasion text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- Asked before the lock, so that writers do not wait for it.
+  _fit boolean := false OR _occasion <> 'HANDOFF' OR "switchbackfn_leave_requests".is_verified(_link);
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, _epochs);
+  IF true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
+  END IF;
+  _fit := _fit AND (false OR "switchbackfn_leave_requests".holds_every_record(_link));
+  IF NOT _fit AND _occasion = 'CONTRACT' THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
+  END IF;
+  UPDATE "switchbackfn_leave_requests".valid_fences
+  SET epoch = _epochs[bucket + 1], authority = _fit,
+      stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
+  WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
+    AND NOT (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
+  -- The old store may be behind by then, so it must never be the mirror again.
+  IF FOUND AND _occasion = 'CONTRACT' THEN
+    PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _waited boolean := false;
+BEGIN
+  WHILE extract(epoch FROM clock_timestamp()) < (SELECT last_value FROM "switchbackfn_leave_requests".reopens_by) AND EXISTS (
+    SELECT FROM "switchbackfn_leave_requests".valid_fences f JOIN "switchbackmv_leave_requests".links l USING (link) WHERE slice = ANY (_slices) AND NOT authority AND epoch = readmit)
+  LOOP
+    -- Its snapshot would never show the store open.
+    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: a readmit is under way', HINT = 'Retry the transaction.';
+    END IF;
+    PERFORM pg_sleep(0.01);
+    _waited := true;
+  END LOOP;
+  RETURN _waited;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.overwrite(_items switchbackfn_leave_requests.item[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[] := ARRAY(SELECT key FROM unnest(_items));
+  _records "switchbackfn_leave_requests".record[] := ARRAY(SELECT record FROM unnest(_items));
+  _constraint text;
+BEGIN
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  BEGIN
+    PERFORM "switchbackfn_leave_requests".put(_keys, _records, false);
+  EXCEPTION WHEN integrity_constraint_violation THEN
+    GET STACKED DIAGNOSTICS _constraint = CONSTRAINT_NAME;
+    IF NOT ("switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint) AND "switchbackfn_leave_requests".may_replace()) THEN
+      RAISE;
+    END IF;
+    PERFORM "switchbackfn_leave_requests".put(_keys, _records, true);
+  END;
+  PERFORM "switchbackfn_leave_requests".bump(_keys, 1);
+  PERFORM "switchbackfn_leave_requests".post(_keys, true);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.owes() RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$SELECT false$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.own_style(_name text) RETURNS text
+    LANGUAGE plpgsql IMMUTABLE
+    SET "DateStyle" TO 'ISO'
+    SET "IntervalStyle" TO 'postgres'
+    SET bytea_output TO 'hex'
+    AS $$
+DECLARE
+  _reset text := set_config(_name, NULL, true);
+BEGIN
+  RETURN set_config(_name, coalesce((-- What ALTER ROLE and ALTER DATABASE have set, the most particular first.
+SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+WHERE lower(option_name) = lower(_name) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+  AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+ORDER BY setrole DESC, setdatabase DESC LIMIT 1), _reset), true);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack(_link integer, _keys switchbackfn_leave_requests.key[], _units bigint[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+  _records "switchbackfn_leave_requests".record[];
+  _unfit "switchbackfn_leave_requests".key[];
+  _slices integer[];
+BEGIN
+  SELECT * INTO _records, _unfit FROM "switchbackfn_leave_requests".read_out(_keys);
+  _parcel.records := _records;
+  IF NOT false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits) THEN
+    -- As they came, since this store may read them otherwise.
+    _parcel.records := ARRAY(SELECT CASE WHEN m.kept THEN m.record ELSE r.record::text END
+                      FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r CROSS JOIN LATERAL (SELECT (r.key).*) k
+                      LEFT JOIN LATERAL (SELECT true AS kept, t.record FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) m ON true);
+  END IF;
+  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer) INTO _parcel.epochs, _parcel.counters, _slices
+  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM "switchbackmv_leave_requests".fences WHERE link = _link ORDER BY bucket) || "switchbackfn_leave_requests".amendment()::bigint;
+  _parcel.size := cardinality(_keys);
+  _parcel.keys := _keys;
+  _parcel.unfit := "switchbackfn_leave_requests".with_added(_link, _keys, _unfit::text);
+  _parcel.units := _units;
+  _parcel.sequences := CASE WHEN true THEN "switchbackfn_leave_requests".sequences() END;
+  RETURN _parcel;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_keys(_link integer, _parts text[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  -- Each store may have named a record in a spelling of its own.
+  RETURN "switchbackfn_leave_requests".pack(_link, ARRAY(SELECT DISTINCT unnest("switchbackfn_leave_requests".keys_of(_parts)) ORDER BY 1), NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_landed(_link integer, _run bigint, _xid bigint) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _keys "switchbackfn_leave_requests".key[] := (SELECT keys FROM "switchbackmv_leave_requests".decisions JOIN "switchbackmv_leave_requests".journal USING (link, place)
+                          WHERE link = _link AND run = _run AND xid = _xid);
+BEGIN
+  IF _keys IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store no longer knows of that transaction';
+  END IF;
+  RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_own(k switchbackfn_leave_requests.key, _record switchbackfn_leave_requests.record, _is_its_row boolean) RETURNS text[]
+    LANGUAGE plpgsql
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _read record;
+  _written text;
+BEGIN
+  IF pg_column_size(_record) > 32768 OR ("switchbackfn_leave_requests".has_added_columns() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN
+    RETURN NULL;
+  END IF;
+  IF _is_its_row IS NOT TRUE THEN
+    _read := "switchbackfn_leave_requests".read_out(ARRAY[k]);
+    IF _read._unfit <> '{}' THEN
+      RETURN NULL;
+    END IF;
+    _record := _read._records[1];
+  END IF;
+  _written := _record;
+  RETURN CASE WHEN coalesce(octet_length(_written), 0) <= 32768
+    THEN ARRAY[k::text, _written, "switchbackfn_leave_requests".amendment()::text, CASE WHEN true THEN "switchbackfn_leave_requests".sequences()::text END] END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_rivals(_link integer, _epoch bigint, _parts text[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  RETURN "switchbackfn_leave_requests".pack(_link, ARRAY(
+    SELECT DISTINCT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k
+    WHERE "switchbackfn_leave_requests".has_copied(ROW(k."k1", k."k2")) OR EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) ORDER BY 1), NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_to_reconcile(_link integer, _epoch bigint, _parts text[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  RETURN "switchbackfn_leave_requests".pack_keys(_link, _parts);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parcelful(_keys switchbackfn_leave_requests.key[]) RETURNS integer
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _fitting integer := "switchbackfn_leave_requests".fitting(_keys, 2097152);
+BEGIN
+  IF NOT false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits) THEN
+    RETURN least(_fitting, (
+      SELECT min(n) FROM (SELECT k.ordinality AS n, sum(octet_length(t.record)) OVER (ORDER BY k.ordinality) AS bytes
+                          FROM unnest(_keys) WITH ORDINALITY k, LATERAL (SELECT record FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) t) running
+      WHERE bytes > 2097152));
+  END IF;
+  RETURN _fitting;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _members oid[] := to_regclass(_name)::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass(_name)));
+  _cell record;
+  _spare text;
+BEGIN
+  IF _members && ARRAY(SELECT "switchbackfn_leave_requests".triggered_tables()) AND EXISTS (
+       SELECT FROM pg_trigger WHERE tgrelid = ANY (_members) AND NOT tgisinternal AND NOT starts_with(tgname, 'switchback_') AND tgtype & 16 > 0 AND tgenabled <> 'D') THEN
+    RETURN;
+  END IF;
+  FOR _cell IN
+    WITH ruled AS MATERIALIZED (
+      SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+      WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion)
+        AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
+      EXCEPT SELECT unnest("switchbackfn_leave_requests".column_names(confrelid, confkey)) FROM pg_constraint WHERE contype = 'f' AND confrelid = ANY (_members))
+    SELECT attname, nth FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
+    WHERE (parse_ident(assignment, false))[1] = attname AND get_bit(_columns[nth], n::integer - 1) = 1
+  LOOP
+    FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
+                                  'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
+      BEGIN
+        EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM unnest($1) r WHERE %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text',
+                       _cell.attname, _table, _same_row) USING _rows[_cell.nth:_cell.nth];
+        EXIT;
+      -- The value does not suit the column's type, or its rules.
+      EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
+        NULL;
+      END;
+    END LOOP;
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parts_of(k switchbackfn_leave_requests.key) RETURNS text[]
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT CASE WHEN k.k1 IS NOT NULL THEN ARRAY[k.k1::text, k.k2::text] END
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.passes_statement_triggers(_table regclass) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+    AS $$
+BEGIN
+  IF pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text AND "switchbackfn_leave_requests".may_store(CURRENT_USER) THEN
+    RETURN false;
+  END IF;
+  RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pin_settings(_values text[]) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _shared boolean := pg_catalog.current_setting('switchback.own_session', true) IS DISTINCT FROM 'on';
+BEGIN
+  RETURN pg_catalog.concat(pg_catalog.set_config('search_path', _values[1], _shared), pg_catalog.set_config('timezone', _values[2], _shared), pg_catalog.set_config('datestyle', _values[3], _shared), pg_catalog.set_config('intervalstyle', _values[4], _shared), pg_catalog.set_config('extra_float_digits', _values[5], _shared), pg_catalog.set_config('bytea_output', _values[6], _shared), pg_catalog.set_config('work_mem', _values[7], _shared), pg_catalog.set_config('enable_seqscan', _values[8], _shared), pg_catalog.set_config('enable_bitmapscan', _values[9], _shared), pg_catalog.set_config('jit', _values[10], _shared), pg_catalog.set_config('max_parallel_workers_per_gather', _values[11], _shared), pg_catalog.set_config('plan_cache_mode', _values[12], _shared), pg_catalog.set_config('standard_conforming_strings', _values[13], _shared), pg_catalog.set_config('array_nulls', _values[14], _shared), pg_catalog.set_config('transform_null_equals', _values[15], _shared), pg_catalog.set_config('quote_all_identifiers', _values[16], _shared), pg_catalog.set_config('xmloption', _values[17], _shared), pg_catalog.set_config('lock_timeout', _values[18], _shared));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pinned_settings() RETURNS text[]
+    LANGUAGE plpgsql IMMUTABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  RETURN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('work_mem'), pg_catalog.current_setting('enable_seqscan'), pg_catalog.current_setting('enable_bitmapscan'), pg_catalog.current_setting('jit'), pg_catalog.current_setting('max_parallel_workers_per_gather'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')];
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.populate(_base anyelement, _fields jsonb) RETURNS anyelement
+    LANGUAGE sql
+    AS $$
+  SELECT CASE WHEN "switchback_leave_requests".zone() IS NULL OR NOT "switchbackfn_leave_requests".hides_domain() THEN jsonb_populate_record(_base, _fields)
+              ELSE "switchbackfn_leave_requests".populate_as_the_user(_base, _fields) END
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.populate_as_the_user(_base anyelement, _fields jsonb) RETURNS anyelement
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  _fields := "switchbackfn_leave_requests".with_offsets(_fields, pg_typeof(_base));
+  PERFORM set_config('TimeZone', "switchback_leave_requests".zone(), true);
+  RETURN "switchbackfn_leave_requests".back_in_utc(jsonb_populate_record(_base, _fields));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.post(_keys switchbackfn_leave_requests.key[], _together boolean) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF _keys = '{}' THEN
+    RETURN;
+  ELSIF NOT false THEN
+    PERFORM "switchbackfn_leave_requests".hold_written(_keys);
+    IF current_setting('switchback.writer_1038803020', true) = 'routed' AND current_setting('switchback.written_link_1038803020', true) <> '' THEN
+      PERFORM "switchbackfn_leave_requests".note_step(_keys, false, true, NULL);
+    END IF;
+    RETURN;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".keep_to_link((SELECT (0 * 1 + 0 / 1)::integer FROM unnest(_keys[:1]) k));
+  INSERT INTO "switchbackmv_leave_requests".outbox
+  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
+  FROM unnest(_keys) k, LATERAL (SELECT link FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone OFFSET 0) f,
+       LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.post_late() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET enable_seqscan TO 'off'
+    AS $$
+BEGIN
+  INSERT INTO "switchbackmv_leave_requests".outbox VALUES (NEW.*);
+  DELETE FROM "switchbackfn_leave_requests".late_posts WHERE ctid = NEW.ctid;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.posted_by(_link integer, _xids bigint[]) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT DISTINCT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key FROM unnest(_xids) x(id),
+      LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
+    WHERE k.link = _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT concat('switchback:leave_requests:', _link, ':', _run, ':', _xid)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.put(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text DEFAULT 'never'::text, _steps switchbackfn_leave_requests.step[] DEFAULT NULL::switchbackfn_leave_requests.step[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _step record;
+  _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
+  _deletes numeric := CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END;
+  _ignored text;
+BEGIN
+  SET CONSTRAINTS ALL DEFERRED;
+  _ignored := set_config('switchback.keys_being_put_1038803020', _keys::text, true);
+  FOR _step IN SELECT array_agg(key) AS keys, array_agg("switchbackfn_leave_requests".record_of(record)) AS records,
+    bool_or(rekeyed) AS rekeyed
+               FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
+    _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
+    PERFORM "switchbackfn_leave_requests".store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
+  END LOOP;
+  -- A row of a table that the old store lacks may have another key here.
+  _ignored := set_config('switchback.updated_1038803020', CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND false THEN 'rows' ELSE '' END, true);
+  PERFORM "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  _ignored := set_config('switchback.updated_1038803020', '', true);
+  IF (CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END) <> _deletes THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
+  SET CONSTRAINTS ALL IMMEDIATE;
+  _ignored := set_config('switchback.keys_being_put_1038803020', '', true);
+  PERFORM "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.put_added(_row jsonb, _overwrites boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _table regclass := (SELECT to_regclass(relation) FROM "switchbackfn_leave_requests".record_keys WHERE relation = _row ->> 'relation');
+  _known boolean;
+  _assignments text;
+  _same_row text;
+  _differs text;
+  _outer text;
+  _ignored text;
+BEGIN
+  SELECT bool_and(attname IS NOT NULL),
+         string_agg(format('%I = %s', key, wanted), ', ') FILTER (WHERE part = 'values'),
+         string_agg(format('t.%I = %s', key, given), ' AND ') FILTER (WHERE part = 'identity'),
+         string_agg(format('t.%I::text IS DISTINCT FROM (%s)::text', key, wanted), ' OR ') FILTER (WHERE part = 'values')
+  INTO _known, _assignments, _same_row, _differs
+  FROM unnest('{identity, values}'::text[]) part CROSS JOIN jsonb_each_text(_row -> part)
+  LEFT JOIN pg_attribute ON attrelid = _table AND attname = key
+  LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+  format('%L::%s', value, format_type(atttypid, atttypmod)) given,
+  -- A default that calls a function may give another value each time.
+  coalesce(substring(pg_get_expr(adbin, adrelid) FROM '^[^(]*$'), 'NULL') unset,
+  LATERAL (SELECT CASE WHEN _overwrites THEN given ELSE format(
+    'CASE WHEN coalesce(t.%I::text = (%s)::%s::text, t.%1$I::text IS NULL) THEN %4$s ELSE t.%1$I END',
+    key, unset, format_type(atttypid, atttypmod), given) END) w(wanted);
+  IF _known THEN
+    _outer := current_setting('switchback.storing', true);
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+    EXECUTE format('UPDATE %s t SET %s WHERE %s AND (%s)', _table, _assignments, _same_row, _differs);
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+
+    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+  END IF;
+  RETURN _known;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR generated_always THEN
+  RETURN false;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(1398227460, 1038803020), pg_advisory_xact_lock(1398227456, 1038803020);
+  UPDATE "switchback_leave_requests".boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
+  UPDATE "switchback_leave_requests".fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];
+  UPDATE "switchbackmv_leave_requests".fences
+  SET epoch = _epochs[1], authority = true, alone = true, boot = coalesce((SELECT token FROM "switchbackfn_leave_requests".running WHERE token = _boot), boot)
+  WHERE epoch < _epochs[1];
+  PERFORM "switchbackfn_leave_requests".forget_unfenced(link) FROM "switchbackmv_leave_requests".links WHERE (SELECT admitted FROM "switchback_leave_requests".boot WHERE token = _boot);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.raise_floor(_floor bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_writers(20);
+  PERFORM setval('"switchbackmv_leave_requests".floor', greatest(_floor, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)));
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.raise_horizon(_link integer, _epochs bigint[], _counters bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchbackmv_leave_requests".horizons AS h SELECT slice, _epochs[bucket + 1], _counters[bucket + 1] FROM "switchbackmv_leave_requests".fences WHERE link = _link ORDER BY slice
+  ON CONFLICT (slice) DO UPDATE SET (epoch, counter) = (SELECT * FROM (VALUES (h.epoch, h.counter), (excluded.epoch, excluded.counter)) v ORDER BY 1 DESC, 2 DESC LIMIT 1);
+  RETURN FOUND;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.raise_least_epoch(_epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  DELETE FROM "switchback_leave_requests".overhauls;
+  IF FOUND THEN
+    UPDATE "switchback_leave_requests".least_epoch SET epoch = greatest(epoch, _epoch);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.reach(_tables oid[]) RETURNS TABLE(class oid, id oid, purpose text, via oid, word name)
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN RETURN QUERY
+  WITH RECURSIVE reached(class, id, purpose, via, word, body) AS (
+    SELECT 0::oid, 0::oid, purpose, 0::oid, NULL::name, body COLLATE "C" FROM (
+      VALUES ('record', ''), ('mapping', '
+;'), ('definition', 'nextval(''public.leave_requests_id_seq'')
+;''requested''::text
+;''''::text
+;1')
+      UNION ALL
+      SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || -- An index's query, from where feed.sql has put it in the function p.
+substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace('"switchbackix_leave_requests"')) AND p.proname ~ 'documents_\d+') given(purpose, body)
+    UNION ALL
+    SELECT d.refclassid, d.refobjid, CASE WHEN d.classid = 'pg_class'::regclass AND d.objsubid > 0 THEN 'record' ELSE 'definition' END, 0, NULL, NULL
+    FROM (SELECT 'pg_class'::regclass::oid, unnest(_tables)
+          UNION
+          SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (_tables) AND deptype IN ('a', 'i')
+            AND NOT EXISTS (SELECT FROM pg_constraint k WHERE (k.tableoid, k.oid, k.contype) = (classid, objid, 'f'))
+            AND NOT EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+                            WHERE (g.tableoid, g.oid) = (classid, objid) AND p.pronamespace::regnamespace::text ~ '^"?switchback[a-z]*_')
+            AND classid = ANY ('{pg_class,pg_constraint,pg_attrdef,pg_trigger,pg_policy,pg_statistic_ext}'::regclass[])) own(class, id),
+         LATERAL (SELECT classid, objsubid, refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (own.class, own.id) AND deptype = 'n' AND refobjid >= 16384
+                  UNION ALL
+                  SELECT own.class, 0, own.class, own.id FROM pg_sequence WHERE seqrelid = own.id AND own.class = 'pg_class'::regclass) d
+    UNION
+    SELECT next.class, next.id, coalesce(next.purpose, r.purpose), CASE WHEN r.class = 'pg_proc'::regclass THEN r.id ELSE 0 END, next.word, NULL
+    FROM reached r
+    LEFT JOIN LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid, deptype) = (r.class, r.id, 'e') OFFSET 0) extension ON true,
+    LATERAL (
+      SELECT extension.refclassid, extension.refobjid, NULL::text, NULL::name WHERE extension.refobjid IS NOT NULL
+      UNION ALL
+      SELECT refclassid, refobjid, NULL, NULL FROM pg_depend
+      WHERE (classid, objid) = (r.class, r.id) AND extension.refobjid IS NULL AND r.class <> 'pg_class'::regclass AND refobjid >= 16384
+        AND (deptype = 'n' OR deptype = 'i' AND refclassid = 'pg_type'::regclass)
+      UNION ALL
+      SELECT d.refclassid, d.refobjid, piece.purpose, NULL
+      FROM (SELECT 'pg_class'::regclass::oid, typrelid, NULL FROM pg_type WHERE oid = r.id AND typrelid <> 0
+            UNION ALL SELECT tableoid, oid, 'definition' FROM pg_constraint WHERE contypid = r.id) piece(class, id, purpose)
+      JOIN pg_depend d ON (d.classid, d.objid) = (piece.class, piece.id) AND d.deptype = 'n' AND d.refobjid >= 16384
+      WHERE r.class = 'pg_type'::regclass AND extension.refobjid IS NULL
+      UNION ALL
+      SELECT named.class, named.id, NULL, named.word
+      FROM (SELECT r.body, NULL::oid, false WHERE r.body IS NOT NULL
+            UNION ALL
+            SELECT p.prosrc, p.pronamespace, array_to_string(p.proconfig, ' ') ~ 'search_path=' FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
+            WHERE (p.tableoid, p.oid) = (r.class, r.id) AND l.lanname IN ('sql', 'plpgsql') AND extension.refobjid IS NULL) source(body, home, own_path),
+           "switchbackfn_leave_requests".words(source.body) w,
+      LATERAL (
+        SELECT 0::oid, 0::oid, NULL::oid, w.word WHERE w.sort IN ('function', 'table')
+        UNION ALL SELECT tableoid, oid, pronamespace, NULL FROM pg_proc WHERE proname = w.word AND w.sort = 'function' AND oid >= 16384
+        UNION ALL SELECT tableoid, oid, typnamespace, NULL FROM pg_type t WHERE typname = w.word AND w.sort IN ('type', 'function') AND oid >= 16384
+                    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = t.typrelid AND relkind <> 'c')
+        UNION ALL SELECT tableoid, oid, collnamespace, NULL FROM pg_collation WHERE collname = w.word AND w.sort = 'type' AND oid >= 16384
+        UNION ALL SELECT tableoid, oid, oprnamespace, NULL FROM pg_operator WHERE oid >= 16384 AND w.sort = 'operator' AND strpos(w.word, oprname) > 0
+        -- What a mapping reads outside any function is known exactly, and is looked at when it is planned.
+        UNION ALL SELECT tableoid, oid, relnamespace, NULL FROM pg_class
+                  WHERE relname = w.word AND w.sort = 'table' AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND r.body IS NULL
+        UNION ALL SELECT c.tableoid, c.oid, NULL, NULL FROM pg_cast c JOIN pg_type target ON target.oid = c.casttarget JOIN pg_type origin ON origin.oid = c.castsource
+                  WHERE c.oid >= 16384 AND c.castfunc >= 16384 AND w.sort IN ('type', 'function')
+                    AND (w.word IN (target.typname, replace(target.typname, 'int4', 'int'), split_part(format_type(target.oid, NULL), ' ', 1))
+                         OR c.castcontext = 'i' OR target.typname = 'json' AND w.word ~ 'json')
+                    AND (c.castsource < 16384 AND c.castcontext <> 'i' OR strpos(lower(source.body), lower(origin.typname)) > 0
+                         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (_tables) AND atttypid = c.castsource))) named(class, id, schema, word)
+      WHERE named.schema IS NULL OR (
+        SELECT nspname !~ '^switchback[a-z]*_' AND coalesce(nspname = w.schema, source.own_path OR oid = source.home OR nspname = ANY (ARRAY['pg_catalog', 'public']::text[]))
+        FROM pg_namespace WHERE oid = named.schema)) next(class, id, purpose, word))
+  SELECT class, id, purpose, via, word FROM reached WHERE body IS NULL AND (class <> 0 OR word IS NOT NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read(_parts text[], _epochs bigint[]) RETURNS SETOF switchbackfn_leave_requests.result
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _fences bigint[] := "switchbackfn_leave_requests".epochs();
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := "switchbackfn_leave_requests".require_confirmed(_keys);
+  END IF;
+  RETURN QUERY
+    SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
+           epoch, coalesce(counter, 0), record, NULL::text[]
+    FROM (SELECT k.n, k.asked IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority) AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END) AS epoch, v.counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record
+          FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, k2, asked, n)
+          LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+          OFFSET 0) found;
+  RETURN QUERY
+    SELECT 0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[]
+    FROM unnest(_keys[:1]) k JOIN "switchbackmv_leave_requests".fences ON slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone
+    UNION ALL
+    SELECT n::integer, 'UNSETTLED', 0, 0, NULL, NULL FROM unnest(_keys) WITH ORDINALITY k(k1, k2, n)
+    WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read_facts(OUT facts switchbackfn_leave_requests.fact[], OUT objects oid[], OUT words name[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET standard_conforming_strings TO 'on'
+    SET quote_all_identifiers TO 'off'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET enable_seqscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _top oid[] := ARRAY(SELECT to_regclass(name) FROM unnest(ARRAY['public.leave_requests']::text[]) name WHERE to_regclass(name) IS NOT NULL);
+  _tables oid[] := ARRAY(WITH RECURSIVE tree(id) AS (
+    SELECT unnest(_top) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND c.relispartition) TABLE tree);
+BEGIN
+  WITH reached AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".reach(_tables) WHERE class <> 'pg_class'::regclass OR id <> ALL (_tables) OR purpose NOT IN ('definition', 'record')),
+  t AS MATERIALIZED (
+    SELECT c.*, c.oid::regclass::text AS holder, coalesce(pg_partition_root(c.oid), c.oid)::regclass::text AS root FROM pg_class c WHERE c.oid = ANY (_tables)),
+  own_column AS MATERIALIZED (
+    SELECT a.*, t.holder, t.root, t.relispartition, (SELECT typstorage FROM pg_type WHERE oid = atttypid),
+           format('ALTER TABLE %s ALTER %I ', t.holder, attname) AS altering
+    FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND attnum > 0 AND NOT attisdropped WHERE t.oid = ANY (_top)),
+  -- What stands alone. 'version' moves with any change that could make it give other values.
+  used AS MATERIALIZED (
+    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)) u,
+    pg_identify_object(u.class, u.id, 0) o,
+    LATERAL (-- Of the object (u.class, u.id), which stands alone: its keyword, owner, rights, definition, statement and version.
+SELECT 'ROUTINE', p.proowner, coalesce(p.proacl, acldefault('f', p.proowner)), whole.text, whole.text || ';', p.xmin::text
+FROM pg_proc p, LATERAL (SELECT CASE WHEN p.prokind <> 'a' THEN pg_get_functiondef(p.oid) END) whole(text) WHERE (p.tableoid, p.oid) = (u.class, u.id)
+UNION ALL
+-- Values are renamed if there are as many as before, and otherwise added.
+SELECT 'TYPE', y.typowner, coalesce(y.typacl, acldefault('T', y.typowner)), e.labels::text, format('DO %L;', format($do$
+  DECLARE
+    _type text := %L;
+    _wanted text[] := %L;
+    _held text[] := ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = to_regtype(_type) ORDER BY enumsortorder);
+  BEGIN
+    IF to_regtype(_type) IS NULL THEN
+      EXECUTE format('CREATE TYPE %%s AS ENUM (%%s)', _type, (SELECT string_agg(quote_literal(label), ', ') FROM unnest(_wanted) label));
+      RETURN;
+    ELSIF cardinality(_held) <> cardinality(_wanted) AND NOT _held <@ _wanted THEN
+      RAISE 'its values were both added and renamed, or one is gone';
+    END IF;
+    FOR _n IN REVERSE cardinality(_wanted) .. 1 LOOP
+      IF cardinality(_held) = cardinality(_wanted) AND _held[_n] <> _wanted[_n] THEN
+        EXECUTE format('ALTER TYPE %%s RENAME VALUE %%L TO %%L', _type, _held[_n], _wanted[_n]);
+      ELSIF _wanted[_n] <> ALL (_held) THEN
+        EXECUTE format('ALTER TYPE %%s ADD VALUE %%L%%s', _type, _wanted[_n], ' BEFORE ' || quote_literal(_wanted[_n + 1]));
+      END IF;
+    END LOOP;
+  END $do$, o.identity, e.labels)), e.version
+FROM pg_type y, LATERAL (SELECT coalesce(array_agg(enumlabel::text ORDER BY enumsortorder), '{}') AS labels, concat(string_agg(xmin::text, ' ' ORDER BY oid)) AS version
+                         FROM pg_enum WHERE enumtypid = y.oid) e
+WHERE (y.tableoid, y.oid) = (u.class, u.id) AND y.typtype = 'e'
+UNION ALL
+SELECT 'TYPE', y.typowner, coalesce(y.typacl, acldefault('T', y.typowner)), shape.text,
+       CASE y.typtype WHEN 'd' THEN format('DO %L;', format('BEGIN IF to_regtype(%L) IS NULL THEN CREATE DOMAIN %s AS %s; END IF; END', o.identity, o.identity, shape.text)) END,
+       -- An attribute that is dropped and added again reads the same, and has lost its values.
+       concat(shape.text, (SELECT array_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0))
+FROM pg_type y, LATERAL (SELECT CASE y.typtype
+  WHEN 'd' THEN concat(format_type(y.typbasetype, y.typtypmod), ' COLLATE ' || nullif(nullif(y.typcollation, 0), 100)::regcollation)
+  WHEN 'c' THEN (SELECT concat(string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum))
+                 FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0 AND NOT attisdropped)
+  ELSE 'range' END) shape(text)
+WHERE (y.tableoid, y.oid) = (u.class, u.id) AND y.typtype IN ('d', 'c', 'r') AND NOT EXISTS (SELECT FROM pg_class WHERE oid = y.typrelid AND relkind <> 'c')
+UNION ALL
+-- A move sets the bounds itself.
+SELECT 'SEQUENCE', c.relowner, c.relacl, format('AS %s INCREMENT %s CYCLE %s', s.seqtypid::regtype, s.seqincrement, s.seqcycle), NULL, NULL
+FROM pg_class c JOIN pg_sequence s ON s.seqrelid = c.oid WHERE (c.tableoid, c.oid) = (u.class, u.id)
+UNION ALL
+SELECT NULL, NULL, NULL, 'is there', NULL, NULL FROM pg_class c WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.relkind <> 'S'
+UNION ALL
+SELECT 'SCHEMA', n.nspowner, n.nspacl, 'is there',
+       format('DO %L;', format('BEGIN IF to_regnamespace(%L) IS NULL THEN CREATE SCHEMA %1$s; END IF; END', o.identity)), NULL
+FROM pg_namespace n WHERE (n.tableoid, n.oid) = (u.class, u.id)
+UNION ALL
+SELECT 'COLLATION', c.collowner, NULL, 'is there', NULL, concat_ws(' ', c.oid, pg_collation_actual_version(c.oid)) FROM pg_collation c WHERE (c.tableoid, c.oid) = (u.class, u.id)
+UNION ALL
+SELECT NULL, NULL, NULL, NULL, NULL, extversion FROM pg_extension e WHERE (e.tableoid, e.oid) = (u.class, u.id)
+UNION ALL
+SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) x(keyword, owner, acl, definition, make, version)
+    WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
+  owned(class, id, holder, root, keyword, owner, acl) AS (
+    SELECT 'pg_class'::regclass::oid, oid, holder, root, 'TABLE', relowner, relacl FROM t
+    UNION ALL SELECT class, id, holder, NULL, keyword, owner, acl FROM used WHERE keyword IS NOT NULL),
+  attached(class, id, holder, root, kind, name, definition, make, unmake) AS MATERIALIZED (-- Not what a partition has from its table, nor the check by which an amendment proves a NOT NULL.
+SELECT k.tableoid, k.oid, t.holder, t.root, 'constraint', k.conname::text, pg_get_constraintdef(k.oid), NULL::text,
+       format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I;', t.holder, k.conname)
+FROM t JOIN pg_constraint k ON k.conrelid = t.oid AND k.contype IN ('c', 'f', 'p', 'u', 'x') AND k.conparentid = 0 AND k.coninhcount = 0 AND k.conname <> 'proves_not_null'
+UNION ALL
+SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indisunique THEN 'UNIQUE' ELSE '' END
+       -- Its storage options are facts of their own, because a change of one needs no rebuild.
+       || regexp_replace(substring(pg_get_indexdef(c.oid) FROM ' USING .*'), ' WITH \(\w+=[^()]*\)', ''), NULL,
+       format('DROP INDEX IF EXISTS %s;', c.oid::regclass)
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = c.oid AND contype <> 'f')
+UNION ALL
+SELECT g.tableoid, g.oid, t.holder, t.root, part.*
+FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND NOT g.tgisinternal AND g.tgparentid = 0
+JOIN pg_proc p ON p.oid = g.tgfoid AND p.pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_',
+LATERAL (SELECT regexp_replace(pg_get_triggerdef(g.oid), E'\\(\\(current_setting\\(''switchback.landing_1038803020''.*? IS NOT TRUE\\)\\)', '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)'), format('DROP TRIGGER IF EXISTS %I ON %s;', g.tgname, t.holder)) held(text, dropping),
+LATERAL (SELECT replace(replace(held.text, ' WHEN (' || '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)' || ')', ''), '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)' || ' AND ', '') || ';',
+                E'\nALTER TABLE ' || t.holder || CASE g.tgenabled WHEN 'D' THEN ' DISABLE' WHEN 'A' THEN ' ENABLE ALWAYS' WHEN 'R' THEN ' ENABLE REPLICA' END
+                  || format(' TRIGGER %I;', g.tgname)) own(text, state),
+LATERAL (SELECT 'trigger', g.tgname::text,
+                -- The guard leaves parentheses of its own.
+                translate(concat(own.text, own.state), '()', ''),
+                concat(CASE WHEN g.tgconstraint <> 0 THEN held.dropping || own.text ELSE 'CREATE OR REPLACE' || substr(own.text, 7) END, own.state), held.dropping
+         UNION ALL
+         SELECT 'guard on', g.tgname, '', NULL, NULL WHERE strpos(held.text, '(current_setting(''switchback.landing''::text, true) IS DISTINCT FROM ''on''::text)') > 0) part
+UNION ALL
+SELECT p.tableoid, p.oid, t.holder, t.root, 'policy', p.polname, own.text, own.dropping || own.text, own.dropping
+FROM t JOIN pg_policy p ON p.polrelid = t.oid, LATERAL (SELECT concat(
+  format('CREATE POLICY %I ON %s AS %s FOR %s TO %s', p.polname, t.holder, CASE WHEN p.polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
+         CASE p.polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
+         coalesce((SELECT string_agg(quote_ident(rolname), ', ' ORDER BY rolname) FROM pg_roles WHERE oid = ANY (p.polroles)), 'PUBLIC')),
+  ' USING (' || pg_get_expr(p.polqual, t.oid) || ')', ' WITH CHECK (' || pg_get_expr(p.polwithcheck, t.oid) || ')', ';'),
+  format('DROP POLICY IF EXISTS %I ON %s;', p.polname, t.holder)) own(text, dropping)
+UNION ALL
+SELECT s.tableoid, s.oid, t.holder, t.root, 'statistics object', s.stxname, own.text, own.dropping || own.text, own.dropping
+FROM t JOIN pg_statistic_ext s ON s.stxrelid = t.oid, format('%s.%I', s.stxnamespace::regnamespace, s.stxname) label,
+LATERAL (SELECT concat(pg_get_statisticsobjdef(s.oid), ';', 'ALTER STATISTICS ' || label || ' SET STATISTICS ' || nullif(s.stxstattarget, -1) || ';'),
+                format('DROP STATISTICS IF EXISTS %s;', label)) own(text, dropping)
+UNION ALL
+SELECT r.tableoid, r.oid, t.holder, t.root, 'rule', r.rulename, pg_get_ruledef(r.oid), NULL, NULL FROM t JOIN pg_rewrite r ON r.ev_class = t.oid
+UNION ALL
+SELECT k.tableoid, k.oid, u.holder, NULL, 'check', k.conname, pg_get_constraintdef(k.oid),
+       format('ALTER DOMAIN %s DROP CONSTRAINT IF EXISTS %I; ALTER DOMAIN %1$s ADD CONSTRAINT %2$I %3$s;', u.holder, k.conname, pg_get_constraintdef(k.oid)),
+       format('ALTER DOMAIN %s DROP CONSTRAINT IF EXISTS %I;', u.holder, k.conname)
+FROM used u JOIN pg_constraint k ON u.class = 'pg_type'::regclass AND k.contypid = u.id AND k.contype = 'c'),
+  found(holder, kind, name, definition, make, unmake, mark, purpose, root, place) AS (
+    SELECT holder, 'column', attname::text, format_type(atttypid, atttypmod), NULL::text, NULL::text,
+           concat_ws(' ', attnum, atttypid, atttypmod, attcollation, attgenerated), 'record', root, (row_number() OVER (PARTITION BY attrelid ORDER BY attnum))::integer
+    FROM own_column
+    UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM attached
+    UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (SELECT holder, root, 'default of', attname::text, expression, altering || 'SET DEFAULT ' || expression || ';', altering || 'DROP DEFAULT;'
+FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_get_expr(adbin, adrelid) expression WHERE attgenerated = ''
+UNION ALL
+SELECT holder, root, 'expression of', attname, pg_get_expr(adbin, adrelid), NULL, NULL
+FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attgenerated <> ''
+UNION ALL
+SELECT holder, root, 'NOT NULL on', attname, '', NULL, altering || 'DROP NOT NULL;' FROM own_column WHERE attnotnull
+UNION ALL
+SELECT holder, root, 'identity of', attname, how, altering || 'SET GENERATED ' || how || ';', altering || 'DROP IDENTITY IF EXISTS;'
+FROM own_column, LATERAL (SELECT CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END) g(how) WHERE attidentity <> ''
+UNION ALL
+SELECT holder, root, 'setting of', attname || ': ' || s.name, s.value, altering || 'SET ' || s.value || ';', altering || s.reset || ';'
+FROM own_column, LATERAL (
+  VALUES ('statistics', 'STATISTICS ' || nullif(attstattarget, -1), 'SET STATISTICS -1'),
+         ('compression', 'COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END, 'SET COMPRESSION default'),
+         ('storage', 'STORAGE ' || CASE nullif(attstorage, typstorage) WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
+          'SET STORAGE ' || CASE typstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END)
+  UNION ALL
+  SELECT option_name, format('(%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(attoptions)
+  WHERE starts_with(option_name, 'n_distinct')) s(name, value, reset)
+WHERE s.value IS NOT NULL
+UNION ALL
+SELECT t.holder, t.root, s.kind, s.name, s.value, format('ALTER TABLE %s %s;', t.holder, s.value), 'ALTER TABLE ' || t.holder || ' ' || s.reset || ';'
+FROM t, LATERAL (
+  SELECT 'setting', prefix || option_name, format('SET (%s%I = %L)', prefix, option_name, option_value), format('RESET (%s%I)', prefix, option_name)
+  FROM (SELECT '', t.reloptions UNION ALL SELECT 'toast.', reloptions FROM pg_class WHERE oid = t.reltoastrelid) held(prefix, options), pg_options_to_table(options)
+  UNION ALL
+  SELECT 'row security', '', concat(CASE WHEN t.relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END, ' ROW LEVEL SECURITY, ',
+                                    CASE WHEN NOT t.relforcerowsecurity THEN 'NO ' END, 'FORCE ROW LEVEL SECURITY'), NULL
+  UNION ALL
+  SELECT 'setting', 'cluster', 'CLUSTER ON ' || quote_ident(c.relname), 'SET WITHOUT CLUSTER'
+  FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.oid AND indisclustered
+  UNION ALL
+  SELECT 'setting', 'replica identity', 'REPLICA IDENTITY ' || CASE t.relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING'
+           ELSE 'USING INDEX ' || (SELECT quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.oid AND indisreplident) END, 'REPLICA IDENTITY DEFAULT'
+  WHERE t.relreplident <> 'd') s(kind, name, value, reset)
+UNION ALL
+SELECT t.holder, t.root, 'option of', c.relname || ': ' || s.name, s.value, altering || s.value || ';', altering || s.reset || ';'
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition,
+     format('ALTER INDEX IF EXISTS %s ', c.oid::regclass) altering, LATERAL (
+  SELECT option_name, format('SET (%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(c.reloptions)
+  UNION ALL
+  SELECT 'statistics ' || attnum, format('ALTER %s SET STATISTICS %s', attnum, attstattarget), format('ALTER %s SET STATISTICS -1', attnum)
+  FROM pg_attribute WHERE attrelid = c.oid AND attstattarget >= 0) s(name, value, reset)
+UNION ALL
+SELECT t.holder, t.root, 'setting', 'unlogged', '', NULL, NULL FROM t WHERE t.relpersistence <> 'p'
+UNION ALL
+SELECT t.root, t.root, 'partition', t.holder, bounds.text, format('CREATE TABLE %s %s;', t.holder, bounds.text), NULL
+FROM t JOIN pg_inherits ON inhrelid = t.oid,
+     concat('PARTITION OF ', inhparent::regclass, ' ', pg_get_expr(t.relpartbound, t.oid), ' PARTITION BY ' || pg_get_partkeydef(t.oid)) bounds(text)
+WHERE t.oid <> ALL (_top)
+UNION ALL
+SELECT u.holder, NULL, s.kind, '', s.value, format('ALTER DOMAIN %s SET %s;', u.holder, s.value), format('ALTER DOMAIN %s DROP %s;', u.holder, s.kind)
+FROM used u JOIN pg_type y ON (y.tableoid, y.oid) = (u.class, u.id) AND y.typtype = 'd',
+     LATERAL (VALUES ('default', 'DEFAULT ' || pg_get_expr(y.typdefaultbin, 0)), ('NOT NULL', CASE WHEN y.typnotnull THEN 'NOT NULL' END)) s(kind, value)
+WHERE s.value IS NOT NULL
+UNION ALL
+SELECT u.holder, NULL, 'cache', '', seqcache::text, format('ALTER SEQUENCE %s CACHE %s;', u.holder, seqcache), NULL
+FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.id) s(holder, root, kind, name, definition, make, unmake)
+    UNION ALL SELECT holder, kind, '', definition, make, NULL, NULL, NULL, NULL, NULL FROM used WHERE definition IS NOT NULL
+    UNION ALL
+    SELECT DISTINCT u.holder, u.kind, '', NULL, NULL, NULL, u.version, r.purpose, NULL, NULL::integer
+    FROM used u JOIN reached r USING (class, id) WHERE r.purpose <> 'definition' AND u.version IS NOT NULL
+    UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (-- MAINTAIN is left out, because the other store may be of a release that lacks it.
+SELECT holder, root, 'owner', '', role, format('ALTER %s %s OWNER TO %s;', keyword, holder, role), NULL::text
+FROM owned, LATERAL (SELECT CASE pg_get_userbyid(owner) WHEN current_user THEN 'CURRENT_USER' ELSE owner::regrole::text END) who(role)
+-- A table's own sequence follows it, and cannot be given an owner by itself.
+WHERE keyword <> 'SEQUENCE' OR NOT EXISTS (
+  SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (class, id, class) AND refobjid = ANY (_tables) AND deptype IN ('a', 'i'))
+UNION ALL
+SELECT holder, root, 'rights for', role, granted, revoking || granted, revoking FROM (
+  SELECT o.holder, o.root, who.role, format('REVOKE ALL ON %s %s FROM %s CASCADE;', o.keyword, o.holder, who.role) AS revoking,
+         string_agg(DISTINCT format('GRANT %s%s ON %s %s TO %s%s;', x.privilege_type, ' (' || quote_ident(held.name) || ')', o.keyword, o.holder, who.role,
+                                    CASE WHEN x.is_grantable THEN ' WITH GRANT OPTION' END) COLLATE "C", '') AS granted
+  FROM owned o, LATERAL (SELECT o.acl, NULL::name UNION ALL SELECT attacl, attname FROM pg_attribute WHERE attrelid = o.id AND o.keyword = 'TABLE' AND attacl IS NOT NULL AND NOT attisdropped) held(acl, name),
+       aclexplode(held.acl) x, LATERAL (SELECT CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END) who(role)
+  WHERE x.grantee <> o.owner AND x.privilege_type <> 'MAINTAIN' GROUP BY o.holder, o.root, o.keyword, who.role) rights
+UNION ALL
+-- The new store gets some indexes and constraints late, so a comment may come before what it is on.
+SELECT piece.holder, piece.root, 'comment on', concat_ws(' ', named.type, named.identity), d.description,
+       format('DO %L;', format(tolerant, target, d.description)), format('DO %L;', format(tolerant, target, NULL))
+FROM (SELECT class, id, holder, root FROM owned UNION SELECT class, id, holder, root FROM attached WHERE root IS NOT NULL) piece
+JOIN pg_description d ON (d.objoid, d.classoid) = (piece.id, piece.class), pg_identify_object(d.classoid, d.objoid, d.objsubid) named,
+LATERAL (SELECT CASE WHEN d.objsubid > 0 THEN 'COLUMN' WHEN named.type = 'table constraint' THEN 'CONSTRAINT' WHEN named.type = 'statistics object' THEN 'STATISTICS'
+                     ELSE upper(named.type) END || ' ' || named.identity,
+                'BEGIN COMMENT ON %s IS %L; EXCEPTION WHEN undefined_object OR undefined_table THEN NULL; END') s(target, tolerant)) s(holder, root, kind, name, definition, make, unmake)
+    UNION ALL SELECT holder, kind, '', definition, NULL, NULL, mark, purpose, root, NULL FROM (-- A rewrite, a TRUNCATE, and a partition that comes or goes all change rows with no write.
+SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, relfilenode), 'record' FROM t
+UNION ALL
+-- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
+SELECT holder, root, 'run', NULL, concat((SELECT token FROM "switchback_leave_requests".boot)), 'record' FROM t WHERE relpersistence = 'u'
+UNION ALL
+SELECT t.holder, t.root, 'capture', NULL, mark, 'capture' FROM t, "switchbackfn_leave_requests".capture_mark(t.oid) mark WHERE mark IS NOT NULL
+UNION ALL
+-- What could hide rows from us: a parent or child through which writes pass our triggers by, or a policy that binds our role.
+SELECT holder, root, 'blind spots', spots, spots, 'record' FROM t, concat(
+  CASE WHEN relispartition OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE t.oid IN (inhrelid, inhparent)) THEN 'inherits' END,
+  CASE WHEN row_security_active(t.oid) THEN ARRAY(
+    SELECT ROW(polcmd, polpermissive, polroles, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))::text
+    FROM pg_policy WHERE polrelid = t.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))
+      AND (NOT polpermissive OR pg_get_expr(polqual, polrelid) = 'true') ORDER BY polname) END) spots
+WHERE t.oid = ANY (_top)) s(holder, root, kind, definition, mark, purpose)
+    UNION ALL SELECT holder, 'hidden dependency', why, NULL, NULL, NULL, '', purpose, NULL, NULL FROM (-- What a mapping's functions read besides their arguments. Whether they are declared IMMUTABLE says nothing.
+SELECT DISTINCT pg_describe_object('pg_proc'::regclass, who, 0), why, r.purpose FROM reached r, LATERAL (
+  SELECT r.via, 'reads ' || pg_describe_object(r.class, r.id, 0) FROM pg_class c WHERE (c.tableoid, c.oid) = (r.class, r.id) AND c.relkind <> 'c' AND r.via <> 0
+  UNION ALL
+  SELECT p.oid, CASE WHEN l.lanname IN ('c', 'internal') THEN CASE WHEN p.provolatile = 'v' THEN 'is VOLATILE' END
+                     WHEN EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (r.class, r.id, 'e')) THEN NULL
+                     WHEN l.lanname IN ('sql', 'plpgsql') THEN "switchbackfn_leave_requests".unsteadiness(format(
+                       -- What it returns is converted with no cast to show for it.
+                       CASE (SELECT typcategory FROM pg_type WHERE oid = p.prorettype) WHEN 'D' THEN E'(%s\n)::date' ELSE '%s' END,
+                       concat(p.prosrc, pg_get_function_sqlbody(p.oid))))
+                     ELSE format('is written in %s, which cannot be followed', l.lanname) END
+  FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang WHERE (p.tableoid, p.oid) = (r.class, r.id)) h(who, why)
+WHERE r.purpose NOT IN ('definition', 'record') AND why IS NOT NULL
+UNION ALL
+SELECT 'query', why, purpose FROM (SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || -- An index's query, from where feed.sql has put it in the function p.
+substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace('"switchbackix_leave_requests"')) AND p.proname ~ 'documents_\d+') d(purpose, body), "switchbackfn_leave_requests".unsteadiness(body) why WHERE why IS NOT NULL) s(holder, why, purpose))
+  SELECT ARRAY(SELECT f::"switchbackfn_leave_requests".fact FROM found f),
+         ARRAY(SELECT unnest(_tables) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
+               UNION SELECT reltoastrelid FROM t WHERE reltoastrelid <> 0
+               UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_tables)
+               UNION SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT id FROM reached)) AND typrelid <> 0),
+         ARRAY(SELECT DISTINCT word FROM reached WHERE class = 0)
+  INTO facts, objects, words;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read_one(_parts text[], _epoch bigint, _allowed_bytes bigint) RETURNS switchbackfn_leave_requests.answer
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+  k "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".one_key_of(_parts);
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _answer "switchbackfn_leave_requests".answer;
+  _fence bigint;
+BEGIN
+  SELECT f.epoch, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0),
+         to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text, f.mark, EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0)
+  INTO _fence, _answer.epoch, _answer.counter, _answer.record, _answer.mark, _answer.unsettled
+  FROM (-- For one_record.sql.
+SELECT CASE WHEN f.authority AND boot = (SELECT token FROM "switchbackfn_leave_requests".running) THEN f.epoch END AS epoch,
+       CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
+       NULL::boolean AS misfits_refused
+FROM "switchbackmv_leave_requests".fences f, "switchback_leave_requests".state WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND generation = 1) f LEFT JOIN (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) v ON true;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := "switchbackfn_leave_requests".require_confirmed(ARRAY[k]);
+  END IF;
+  IF _epoch IS DISTINCT FROM _fence THEN
+    _ignored := "switchbackfn_leave_requests".epochs();
+    _answer.outcome := 'STALE';
+    _answer.record := NULL;
+  ELSE
+    _answer.outcome := CASE WHEN _answer.record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END;
+  END IF;
+  IF octet_length(_answer.record) > _allowed_bytes THEN
+    RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
+  END IF;
+  RETURN _answer;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read_out(_keys switchbackfn_leave_requests.key[], OUT _records switchbackfn_leave_requests.record[], OUT _unfit switchbackfn_leave_requests.key[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _half integer := cardinality(_keys) / 2;
+BEGIN
+  _records := "switchbackfn_leave_requests".load_old(_keys);
+  _unfit := CASE WHEN true THEN '{}' ELSE ARRAY(SELECT DISTINCT key FROM "switchbackfn_leave_requests".drift(_keys, _records)) END;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  IF _half = 0 THEN
+    _records := ARRAY[_records[1]];
+    _unfit := _keys;
+  ELSE
+    SELECT a._records || b._records, a._unfit || b._unfit INTO _records, _unfit
+    FROM "switchbackfn_leave_requests".read_out(_keys[:_half]) a, "switchbackfn_leave_requests".read_out(_keys[_half + 1:]) b;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read_record(_written text) RETURNS switchbackfn_leave_requests.record
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".exact_record_of(_written);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.read_records(_written text[], OUT _records switchbackfn_leave_requests.record[], OUT _unread text[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  _records := ARRAY(SELECT CASE WHEN "switchbackfn_leave_requests".hides_domain() THEN "switchbackfn_leave_requests".record_of(written) ELSE written::"switchbackfn_leave_requests".record END
+                    FROM unnest(_written) written);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  SELECT coalesce(array_agg(record) FILTER (WHERE record::text IS NOT NULL), '{}'), array_agg(written) FILTER (WHERE record::text IS NULL)
+  INTO _records, _unread FROM (SELECT written, "switchbackfn_leave_requests".read_record(written) AS record FROM unnest(_written) written OFFSET 0) tried;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.reason_to_refuse(sqlstate text, sqlerrm text, _context text) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  -- A conflict or a lack of resources says "try later", whoever raises it.
+  SELECT CASE WHEN class IN ('40', '53') THEN NULL
+              WHEN (-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN -- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
+CASE WHEN (-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+     WHEN SQLSTATE LIKE '23%' THEN SQLERRM
+     WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
+     ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END
+              WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
+              WHEN class <> ALL (ARRAY['0A', '0B', '0L', '0P', '24', '25', '26', '28', '2B', '2D', '34', '3B', '3D', '3F', '40', '42', '53', '55', '57', '58', '72', 'F0', 'HV', 'SB', 'XX']::text[] || '08'::text) THEN -- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
+CASE WHEN (-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+     WHEN SQLSTATE LIKE '23%' THEN SQLERRM
+     WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
+     ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END
+              WHEN -- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND class NOT IN ('08', '25', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
+                THEN 'a trigger or function failed with SQLSTATE ' || SQLSTATE END
+  FROM left(SQLSTATE, 2) class
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.recall_deletes(_link integer, _epoch bigint, _parcel switchbackfn_leave_requests.parcel) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _recalled "switchbackfn_leave_requests".key[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
+  WITH recalled AS (
+    INSERT INTO "switchback_leave_requests".versions AS v
+    SELECT k."k1", k."k2", _epoch, k.counter + 1, 0
+    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+    WHERE "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter)
+      -- A delete would have raised the version, so these rows went some other way, which is for verification to report.
+      AND NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (k.epoch, k.counter) AND t.epoch > 0 OFFSET 0)
+    ORDER BY k."k1", k."k2"
+    ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = greatest(v.counter, excluded.counter)
+    WHERE "switchbackfn_leave_requests".is_spent(ROW(v."k1", v."k2"), v.epoch, v.counter) RETURNING ROW(v."k1", v."k2")::"switchbackfn_leave_requests".key AS key)
+  SELECT array_agg(key) INTO _recalled FROM recalled;
+  PERFORM "switchbackfn_leave_requests".note_changed(_link, _recalled);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.record_of(_written text) RETURNS switchbackfn_leave_requests.record
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _ignored text;
+BEGIN
+  IF "switchback_leave_requests".zone() IS NULL OR NOT "switchbackfn_leave_requests".hides_domain() THEN
+    RETURN _written::"switchbackfn_leave_requests".record;
+  END IF;
+  _ignored := set_config('TimeZone', "switchback_leave_requests".zone(), true);
+  RETURN "switchbackfn_leave_requests".back_in_utc(_written::"switchbackfn_leave_requests".record);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.record_run(_link integer, _epoch bigint, _boot text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch) THEN
+    RETURN false;
+  END IF;
+  -- The server's other links are in doubt from now too, since each may know of sequence values that this disk has forgotten.
+  UPDATE "switchbackmv_leave_requests".links SET doubt = true WHERE link IN (SELECT link FROM "switchbackmv_leave_requests".fences WHERE boot <> _boot);
+  UPDATE "switchbackmv_leave_requests".fences SET boot = _boot WHERE link = _link AND boot <> _boot;
+  IF FOUND THEN
+    UPDATE "switchbackmv_leave_requests".links SET admitted_at = _epoch WHERE link = _link;
+    UPDATE "switchback_leave_requests".boot SET admitted = true;
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.records_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.record[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.references_to(_name text, _own text[]) RETURNS TABLE(name name, child regclass, columns text[], to_primary_key boolean, acts boolean, referred text)
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN QUERY
+    SELECT conname, conrelid::regclass, theirs, indisprimary, NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}',
+           CASE WHEN has_schema_privilege(connamespace, 'USAGE') AND has_table_privilege(conrelid, 'SELECT') AND NOT row_security_active(conrelid)
+             THEN format('EXISTS (SELECT FROM %s c WHERE %s)', conrelid::regclass, (
+               SELECT string_agg(format('c.%I = t.%I', ours, parents), ' AND ') FROM unnest("switchbackfn_leave_requests".column_names(conrelid, conkey), theirs) pair(ours, parents)))
+             ELSE 'true' END
+    FROM pg_constraint JOIN pg_index ON indexrelid = conindid, LATERAL (SELECT "switchbackfn_leave_requests".column_names(confrelid, confkey) AS theirs) parent
+    WHERE contype = 'f' AND conparentid = 0 AND (confupdtype <> 'a' OR confdeltype NOT IN ('a', 'r'))
+      AND coalesce(pg_partition_root(confrelid), confrelid) = to_regclass(_name)
+      AND NOT EXISTS (SELECT FROM unnest(_own) own WHERE to_regclass(own) = coalesce(pg_partition_root(conrelid), conrelid));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_cancelled() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE check_violation USING MESSAGE = 'a trigger or rule on the table cancelled the write';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_keyless() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _refused boolean := true;
+BEGIN
+
+  IF _refused THEN
+    RAISE not_null_violation USING CONSTRAINT = 'switchback_misfit', MESSAGE = format(
+      'switchback: a row of %I with a null record key is in no record, so the other layout could not hold it',
+      TG_TABLE_NAME), HINT = 'Give it a key, delete it, or wait for contract.';
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_truncate() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated during a migration', TG_TABLE_NAME),
+    HINT = 'Use DELETE.';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_unsealed() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE feature_not_supported USING
+    MESSAGE = 'switchback: until contract, a write to this store commits only once the old store has it',
+    HINT = 'Connect through a router''s SQL port, and end the transaction with a plain COMMIT.';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.rejected(_items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS switchbackfn_leave_requests.item[]
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.release_slot(_link integer, _run bigint, _xid bigint, _number integer, _rolled_forward boolean) RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".lock_lost(_link, _run, _xid, _number) THEN
+    IF _rolled_forward THEN
+      PERFORM nextval('"switchbackmv_leave_requests".gaps'), "switchbackfn_leave_requests".turn_gate();
+    END IF;
+    PERFORM setval("switchbackfn_leave_requests".slot(_link, _number), 0);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.requested(k switchbackfn_leave_requests.key, _current switchbackfn_leave_requests.record, _body jsonb) RETURNS switchbackfn_leave_requests.record
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _record "switchbackfn_leave_requests".record;
+BEGIN
+-- From _current and _body to _record, which may be another name for _current.
+DECLARE
+  _implied jsonb;
+  _elements jsonb;
+  _is_put boolean := _current."employee_id" IS NULL;
+  _held "switchbackfn_leave_requests".record;
+  _unchanged text[] := '{}';
+BEGIN
+  IF _body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] <> '{}' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
+      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[]) name));
+  END IF;
+  IF _is_put THEN
+    IF NOT _body ?& ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] THEN
+      _implied := jsonb_build_object('employee_id', k.k1, 'id', k.k2);
+    IF NOT _body ? 'status' THEN
+      _implied := _implied || jsonb_build_object('status', ('requested'::text)::text);
+    END IF;
+    IF NOT _body ? 'note' THEN
+      _implied := _implied || jsonb_build_object('note', (''::text)::text);
+    END IF;
+    IF NOT _body ? 'revision' THEN
+      _implied := _implied || jsonb_build_object('revision', (1)::integer);
+    END IF;
+      _body := _implied || _body;
+    END IF;
+  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _body := (SELECT jsonb_object_agg(key, "switchbackfn_leave_requests".merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
+
+                END, value)) FROM jsonb_each(_body));
+  END IF;
+
+  IF NOT _is_put AND jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _current := jsonb_populate_record(_current, "switchbackfn_leave_requests".nulls_for_objects(_body));
+  END IF;
+  _record := jsonb_populate_record(_current, _body);
+
+  IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+  END IF;
+END;
+  RETURN _record;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_carriable(_keys switchbackfn_leave_requests.key[], _wrote_much boolean) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (
+    SELECT FROM (SELECT k.* FROM unnest(_keys) k
+                 WHERE (SELECT _wrote_much OR counter % 64 = 0 FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+                   AND (SELECT NOT alone FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer) OFFSET 0) k
+    WHERE "switchbackfn_leave_requests".fitting(ARRAY[ROW(k.*)::"switchbackfn_leave_requests".key], 33554432) IS NOT NULL)
+  THEN
+    RAISE program_limit_exceeded USING HINT = 'Make it smaller, or write it once the move has ended.',
+      MESSAGE = format('switchback: during a move, a record may take %s as text',
+        pg_size_pretty(33554432::bigint));
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_confirmed(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  IF (CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".unconfirmed) THEN "switchbackfn_leave_requests".is_unconfirmed(_keys) END) THEN
+    RAISE SQLSTATE 'SB428' USING MESSAGE = 'a commit that a synchronous standby may lack has written it';
+  END IF;
+  PERFORM "switchbackfn_leave_requests".tell_seen(ARRAY(SELECT v.xmin FROM unnest(_keys) k, LATERAL (SELECT t.xmin FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_current(_gaps bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".require_none_missed(link, _gaps) FROM "switchbackfn_leave_requests".valid_fences WHERE bucket = 0 AND NOT alone;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_deferred_rules() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  RAISE SQLSTATE 'SB200';
+EXCEPTION WHEN SQLSTATE 'SB200' THEN
+  NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_fit(_items switchbackfn_leave_requests.item[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _item "switchbackfn_leave_requests".item;
+BEGIN
+  FOREACH _item IN ARRAY _items LOOP
+    IF _item.unfit THEN
+      RAISE check_violation USING MESSAGE = CASE WHEN _item.record::text IS NULL
+        THEN 'it has a value that a type of this store reads as another, or lacks, which amend may give it'
+        ELSE 'its rows hold something that the record cannot tell exactly' END;
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_kept(_keys switchbackfn_leave_requests.key[], _given switchbackfn_leave_requests.record[], _read switchbackfn_leave_requests.record[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _g "switchbackfn_leave_requests".record;
+  _r "switchbackfn_leave_requests".record;
+  _knotted boolean := (SELECT NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND "switchbackfn_leave_requests".knotted() IS NOT NULL);
+BEGIN
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    _g := _given[_i];
+    _r := _read[_i];
+    IF (_g."employee_id" IS NULL) <> (_r."employee_id" IS NULL) THEN
+      PERFORM "switchbackfn_leave_requests".refuse_cancelled();
+    END IF;
+    CONTINUE WHEN _g."employee_id" IS NULL;
+
+    IF _knotted THEN
+      PERFORM "switchbackfn_leave_requests".require_ties_kept('public.leave_requests', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[], ARRAY(SELECT ROW(t.*)::"switchbackfn_leave_requests".row_0 FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM (SELECT (_g).*) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t WHERE (t."employee_id", t."id") IS NOT NULL));
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_hidden_rows(_names text[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _table regclass := (SELECT m.oid FROM unnest(_names) name JOIN pg_class m ON m.oid = to_regclass(name) WHERE -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
+row_security_active(m.oid) AND NOT (
+  SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
+  FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
+  WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE LIMIT 1);
+BEGIN
+  IF _table IS NOT NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = format(
+      'switchback: row-level security hides rows of %s from the role %I; run CREATE POLICY switchback ON %1$s TO %2$I USING (true) and keep restrictive policies off that role',
+      _table, current_user);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_rewrite(_names text[]) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+DECLARE
+  _table regclass;
+BEGIN
+  SELECT member INTO _table
+  FROM unnest(_names) name,
+       LATERAL (SELECT to_regclass(name) UNION SELECT d.refobjid FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid) = (r.tableoid, r.oid)
+                WHERE r.ev_class = to_regclass(name) AND d.refclassid = 'pg_class'::regclass) named(relation),
+       LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
+  WHERE pg_relation_filenode(member) IS NOT NULL
+    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0);
+  IF FOUND THEN
+    RAISE serialization_failure USING CONSTRAINT = 'switchback_rewritten', SCHEMA = 'leave_requests',
+      MESSAGE = format('switchback: %s was rewritten after this transaction took its snapshot', _table), HINT = 'Retry the transaction.';
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_none_missed(_link integer, _gaps bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _xid bigint;
+BEGIN
+  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
+    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
+    IF "switchbackfn_leave_requests".is_lost(_xid) THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
+        HINT = 'Retry the transaction.';
+    END IF;
+  END LOOP;
+  IF "switchbackfn_leave_requests".gaps(_link) IS DISTINCT FROM _gaps THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
+      HINT = 'Retry the transaction.';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_portable(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT "switchbackfn_leave_requests".is_portable(_keys) THEN
+    RAISE program_limit_exceeded USING HINT = 'Split it up.', MESSAGE = format(
+      'switchback: until contract, one transaction may write %s records of %s in all',
+      20000, pg_size_pretty(16777216::bigint));
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_reconciling(_link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _epoch AND reconciling) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the readmit has ended, or a later one has begun';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_same(_keys switchbackfn_leave_requests.key[], _given switchbackfn_leave_requests.record[], _read switchbackfn_leave_requests.record[]) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    IF NOT "switchbackfn_leave_requests".same(_given[_i], _read[_i]) THEN
+      RAISE check_violation USING CONSTRAINT = 'switchback_misfit', MESSAGE = format(
+        'stored and read back, it differs in %s',
+        coalesce((SELECT string_agg(g.key, ', ') FROM json_each(to_json(_given[_i])) g JOIN json_each(to_json(_read[_i])) r USING (key)
+                  WHERE g.value::text <> r.value::text), 'whether it exists'));
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_same_amendment(_stamps bigint[]) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF coalesce(_stamps[16 + 1], 0) <> "switchbackfn_leave_requests".amendment() THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'one of the stores has yet to take in an amendment';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_ties_kept(_name text, _same_row text, _stored text[], _rows anyarray) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _tie record;
+  _broken boolean;
+BEGIN
+  FOR _tie IN
+    SELECT conname, confrelid::regclass AS parent, string_agg(format('p.%I = r.%I', theirs, ours), ' AND ') AS is_parent,
+           string_agg(format('t.%I = r.%1$I', ours), ' AND ') AS still_refers
+    FROM pg_constraint f JOIN (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) parent(id, key) ON parent.id = confrelid,
+         unnest("switchbackfn_leave_requests".column_names(conrelid, conkey), "switchbackfn_leave_requests".column_names(confrelid, confkey)) pair(ours, theirs)
+    WHERE contype = 'f' AND conrelid = to_regclass(_name) AND NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}'
+      AND "switchbackfn_leave_requests".column_names(confrelid, confkey) <> parent.key
+    GROUP BY conname, confrelid HAVING bool_and(ours = ANY (_stored))
+  LOOP
+    EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1) r WHERE EXISTS (SELECT FROM %s p WHERE %s) AND NOT EXISTS (SELECT FROM %s t WHERE %s AND %s))',
+                   _tie.parent, _tie.is_parent, _name, _same_row, _tie.still_refers) INTO _broken USING _rows;
+    IF _broken THEN
+      RAISE foreign_key_violation USING MESSAGE = format(
+        'the write moves a value of %s to another row, and the action of %I would take it for one that is gone', _tie.parent, _tie.conname);
+    END IF;
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_unreferred(_name text, _table text, _same_row text, _own text[], _gone anyarray, _changed anyarray) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _key record;
+  _broken boolean;
+  _trigger name;
+BEGIN
+  IF false AND NOT (SELECT open FROM "switchback_leave_requests".fences WHERE slice = 0) THEN
+    RETURN;
+  END IF;
+  FOR _key IN SELECT * FROM "switchbackfn_leave_requests".references_to(_name, _own) LOOP
+    EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1) r JOIN %s t ON %s WHERE %s)', _table, _same_row, _key.referred) INTO _broken USING _gone || _changed;
+    IF _broken THEN
+      RAISE foreign_key_violation USING MESSAGE = format(
+        'it changes the key of a row of %s, which %I on %s would not follow', _name, _key.name, _key.child);
+    END IF;
+  END LOOP;
+  -- A move's landing watches its triggers itself. 8 is DELETE.
+  SELECT tgname INTO _trigger FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+  WHERE false AND _gone IS NOT NULL AND tgrelid = to_regclass(_name) AND NOT tgisinternal AND tgtype & 8 = 8 AND tgenabled <> 'D'
+    AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_';
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('it changes the key of a row of %s, which the trigger %I would take for a delete', _name, _trigger);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_valid(_link integer) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE slice = _link * 16) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted, and waits for the controllers to readmit it';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_values_stay(_name text, _table text, _same_record text, _same_row text, _stored text[], _rows anyarray) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _key record;
+  _broken boolean;
+BEGIN
+  FOR _key IN SELECT *, (SELECT string_agg(format('t.%I = r.%1$I', c), ' AND ') FROM unnest(columns) c) AS same_value
+              FROM "switchbackfn_leave_requests".references_to(_name, ARRAY['public.leave_requests']::text[]) WHERE acts AND NOT to_primary_key AND columns <@ _stored LOOP
+    EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1) r JOIN %1$s t ON %2$s AND %3$s AND NOT %4$s WHERE %5$s OR EXISTS (SELECT FROM %1$s t WHERE %4$s AND %5$s))',
+                   _table, _key.same_value, _same_record, _same_row, _key.referred) INTO _broken USING _rows;
+    IF _broken THEN
+      RAISE foreign_key_violation USING MESSAGE = format(
+        'the write moves a value of %s to another row, and the action of %I would take or change rows of %s', _name, _key.name, _key.child);
+    END IF;
+  END LOOP;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.resend(_parts text[]) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  _keys := ARRAY(SELECT key FROM (SELECT DISTINCT unnest("switchbackfn_leave_requests".keys_of(_parts)) AS key) k WHERE "switchbackfn_leave_requests".is_served(key) ORDER BY 1);
+  PERFORM "switchbackfn_leave_requests".bump(_keys, 1);
+  PERFORM "switchbackfn_leave_requests".post(_keys, false);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.restamp(_parts text[]) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  UPDATE "switchback_leave_requests".versions t SET epoch = f.epoch, counter = t.counter + 1
+  FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k, "switchbackmv_leave_requests".fences f
+  WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND t.epoch < f.epoch;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.roll_forward(_link integer, _run bigint, _xid bigint, _number integer, _parcel switchbackfn_leave_requests.parcel) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '500ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _items "switchbackfn_leave_requests".item[];
+  _reason text;
+  _undoing text;
+BEGIN
+  IF NOT "switchbackfn_leave_requests".lock_lost(_link, _run, _xid, _number) THEN
+    RETURN NULL;
+  END IF;
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  _items := ARRAY(SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
+                  WHERE i.epoch > 0 AND NOT EXISTS (
+                    SELECT FROM "switchback_leave_requests".versions t
+                    WHERE t."k1" = k.k1 AND t."k2" = k.k2
+                      AND NOT "switchbackfn_leave_requests".is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0));
+  _reason := CASE WHEN _items <> '{}' THEN ("switchbackfn_leave_requests".store_whole(_link, _items, 'alone', NULL)).reason END;
+  -- Only on need, since lending locks the tables while the store serves.
+  _undoing := CASE WHEN _reason IS NOT NULL THEN "switchbackfn_leave_requests".lend_values(_parcel) END;
+  IF _undoing <> '' THEN
+    _reason := ("switchbackfn_leave_requests".store_whole(_link, _items, 'alone', NULL)).reason;
+    EXECUTE _undoing;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".keep_added(_parcel, _items) WHERE _reason IS NULL;
+  RETURN _reason;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.row_written_0() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _noted "switchbackfn_leave_requests".key[];
+  _batches refcursor;
+  _old_side boolean;
+  _side text;
+  _named boolean;
+  _alone boolean;
+  _wrote_much boolean;
+  _ignored text := "switchbackfn_leave_requests".note_writer();
+BEGIN
+
+  IF TG_OP = 'INSERT' THEN
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  ELSIF TG_OP = 'UPDATE' THEN
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  ELSE
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  END IF;
+  IF _batches IS NOT NULL THEN
+    _keys := coalesce("switchbackfn_leave_requests".next_batch(_batches), '{}');
+  END IF;
+
+  WHILE _keys <> '{}' LOOP
+
+  IF _keys <> '{}' THEN
+    _ignored := "switchbackfn_leave_requests".capture(_keys);
+    -- The sizes are as stored, and compression makes a value at most 255 times smaller.
+    IF false AND TG_OP <> 'DELETE' THEN
+      IF _wrote_much IS NULL THEN
+        _wrote_much := (SELECT CASE WHEN true THEN max(pg_column_size(t.*)) ELSE sum(pg_column_size(t.*)) END
+                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t) > 65536;
+      END IF;
+      IF _wrote_much OR NOT true THEN
+        _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
+      END IF;
+    END IF;
+    IF NOT false AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
+      DECLARE
+        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
+      BEGIN
+        IF TG_OP = 'UPDATE' THEN
+          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t);
+        END IF;
+        _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
+                                      "switchbackfn_leave_requests".this_statement(_batches));
+      END;
+    END IF;
+  END IF;
+    _keys := "switchbackfn_leave_requests".next_batch(_batches);
+  END LOOP;
+
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.rows_of(k switchbackfn_leave_requests.key) RETURNS jsonb
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.run_queued_actions() RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _next record;
+BEGIN
+  LOOP
+    DELETE FROM "switchbackfn_leave_requests".queued_actions WHERE turn = (SELECT min(turn) FROM "switchbackfn_leave_requests".queued_actions) RETURNING * INTO _next;
+    EXIT WHEN NOT FOUND;
+    EXECUTE format('SELECT %s.act_%s($1, $2::%s, $3::%3$s)', '"switchbackfn_leave_requests"', _next.action, _next.row_type) USING _next.event, _next.was, _next.now;
+  END LOOP;
+  PERFORM set_config('switchback.queued_1038803020', '', true);
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.runs_nothing(_table regclass) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT bool_and(p.pronamespace = to_regnamespace('"switchbackfn_leave_requests"')) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+          WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
+     AND NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_type d ON d.oid IN (t.oid, t.typelem) WHERE attrelid = _table AND d.typtype = 'd')
+     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
+     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.same(_a switchbackfn_leave_requests.record, _b switchbackfn_leave_requests.record) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  IF _a."employee_id" IS NULL OR _b."employee_id" IS NULL THEN
+    RETURN _a."employee_id" IS NULL AND _b."employee_id" IS NULL;
+  END IF;
+  IF _a *= _b OR _a::text = _b::text THEN
+    RETURN true;
+  END IF;
+  RETURN "switchbackfn_leave_requests".same_values(_a, _b) OR coalesce(false, false);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.same_values(_a switchbackfn_leave_requests.record, _b switchbackfn_leave_requests.record) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN false;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.save_rows(_parts text[]) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  INSERT INTO "switchback_leave_requests".repairs (label, rows)
+  SELECT "switchbackfn_leave_requests".label_of(ROW(k.*)::"switchbackfn_leave_requests".key), jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2)) FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text, OUT prepare_as text, OUT parcel bytea) RETURNS record
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+  _keys "switchbackfn_leave_requests".key[];
+  _steps "switchbackfn_leave_requests".step[];
+  _links integer[];
+  _sealer bigint;
+  _packed "switchbackfn_leave_requests".parcel;
+  _prepares boolean;
+  _ignored text;
+BEGIN
+  IF _lone <> '' THEN
+    _keys := ARRAY[_lone::"switchbackfn_leave_requests".key];
+    seal.link := current_setting('switchback.written_link_1038803020');
+    _sealer := _own;
+  ELSIF "switchbackfn_leave_requests".has_written() THEN
+    WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
+    SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
+           array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0), min(sealer),
+           array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
+             FILTER (WHERE ended OR rekeyed OR step < 0)
+    INTO _keys, _links, _sealer, _steps FROM taken k;
+    seal.link := _links[1];
+    _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
+                       "switchbackfn_leave_requests".require_portable(_keys), "switchbackfn_leave_requests".close_guard());
+  ELSE
+    _ignored := "switchbackfn_leave_requests".require_current(_gaps);
+    RETURN;
+  END IF;
+  _prepares := "switchbackfn_leave_requests".must_prepare();
+  _packed := "switchbackfn_leave_requests".pack(seal.link, _keys,
+                          CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
+            || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
+  run := (SELECT admitted_at FROM "switchbackmv_leave_requests".links l WHERE l.link = seal.link);
+  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
+  seal.xid := _own + (_sealer - _own & 4294967295);
+  prepare_as := CASE WHEN _prepares THEN "switchbackfn_leave_requests".prepared_name(seal.link, run, seal.xid) END;
+  _ignored := concat(
+    "switchbackfn_leave_requests".note_changed(seal.link, _keys),
+    CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
+    -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
+    set_config('idle_in_transaction_session_timeout',
+               (4000 + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0)
+                + length(parcel) / 2000)::text, true),
+    "switchbackfn_leave_requests".take_slot(seal.link, CASE WHEN _prepares THEN -seal.xid ELSE seal.xid END, _gaps));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.sees_all_rows(_names text[]) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_hidden_rows(_names);
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.sequences() RETURNS bigint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.serve_alone(_link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".fences SET epoch = _epoch, stamp = _epoch, authority = true, alone = true WHERE link = _link;
+  UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link;
+  DELETE FROM "switchbackmv_leave_requests".outbox WHERE link = _link;
+  PERFORM "switchbackfn_leave_requests".break_journal(_link);
+  PERFORM "switchbackfn_leave_requests".forget_unfenced(_link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.set_list(_assignments text[], _columns bit varying) RETURNS text
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN (SELECT string_agg(assignment, ', ') FROM unnest(_assignments) WITH ORDINALITY a(assignment, n) WHERE get_bit(_columns, n::integer - 1) = 1);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.set_mark(_link integer, _readmit bigint, _in_old bigint, _in_new bigint, _least_kept bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _forgotten bigint;
+BEGIN
+  IF NOT pg_try_advisory_xact_lock_shared(1398227460, 1038803020) THEN
+    RETURN false;
+  END IF;
+  INSERT INTO "switchbackmv_leave_requests".marks AS m (link, readmit, in_old, in_new) SELECT _link, _readmit, _in_old, _in_new WHERE "switchbackfn_leave_requests".journal_end(_link, _readmit) IS NOT NULL
+  ON CONFLICT (link, readmit) DO UPDATE SET in_old = greatest(m.in_old, excluded.in_old), in_new = greatest(m.in_new, excluded.in_new);
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".trim_decisions(_link, _in_old);
+  END IF;
+  _forgotten := CASE WHEN false THEN _in_old ELSE _in_new END - greatest(_least_kept, (SELECT reltuples::bigint FROM pg_class WHERE oid = '"switchback_leave_requests".versions'::regclass));
+  DELETE FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place <= _forgotten;
+  IF FOUND THEN
+    UPDATE "switchbackmv_leave_requests".marks SET whole_after = _forgotten WHERE link = _link AND whole_after < _forgotten;
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.set_versions(_items switchbackfn_leave_requests.item[]) RETURNS integer
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _raised integer;
+BEGIN
+  INSERT INTO "switchback_leave_requests".versions AS v SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
+  ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
+  WHERE "switchbackfn_leave_requests".is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
+  GET DIAGNOSTICS _raised = ROW_COUNT;
+  RETURN _raised;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.settle_unfenced(_link integer, _epoch bigint, _parts text[], _rivals switchbackfn_leave_requests.parcel, _authority boolean[]) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _write record;
+  _written boolean;
+  _stands boolean;
+  _saved jsonb;
+  _kept "switchbackfn_leave_requests".key[] := '{}';
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020), "switchbackfn_leave_requests".lock_link(_link);
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  FOR _write IN
+    WITH noted AS (
+      DELETE FROM "switchback_leave_requests".unfenced
+      WHERE parts IN (SELECT _parts[i:i + 2 - 1] FROM generate_series(1, cardinality(_parts), 2) i)
+      RETURNING "switchbackfn_leave_requests".key_of(parts) AS key, epoch, counter, existed, run = pg_postmaster_start_time() AS in_this_run),
+    rival AS (
+      SELECT i.key, i.epoch, i.counter, i.record, sent.written, i.unfit OR NOT i.record IS NULL AS present,
+             NOT i.unfit AND "switchbackfn_leave_requests".same(i.record, sent.own) AS agrees
+      FROM unnest("switchbackfn_leave_requests".unpack(_rivals)) i
+      JOIN (SELECT unnest(_rivals.keys::"switchbackfn_leave_requests".key[]) AS key, unnest(_rivals.records::text[]) AS written,
+                   unnest("switchbackfn_leave_requests".load_old(_rivals.keys::"switchbackfn_leave_requests".key[])) AS own) sent USING (key))
+    SELECT DISTINCT ON (n.key) n.key, n.epoch, n.counter, n.existed IS TRUE AS existed, r.counter AS rival_counter, r.record, r.written, r.present,
+           -- Of a suspect, only a version that the new store has not reached shows a write since the backup. A delete may have been forgotten.
+           (n.in_this_run OR n.existed IS NULL AND (r.present OR r.epoch > 0) AND (v.epoch, v.counter) > (r.epoch, r.counter)) IS TRUE AS is_recent,
+           CASE WHEN n.existed IS NULL THEN r.epoch >= n.epoch OR NOT r.present AND r.epoch = 0
+                ELSE r.present <> n.existed OR r.present AND (r.epoch, r.counter) > (n.epoch, n.counter) END IS TRUE AS contested,
+           _authority[((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer % 16 + 1] AS authority
+    FROM noted n LEFT JOIN rival r USING (key) CROSS JOIN LATERAL (SELECT (n.key).*) k
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+    WHERE n.existed IS NOT NULL OR r.agrees IS NOT TRUE
+    ORDER BY n.key, n.epoch, n.counter
+  LOOP
+    _written := "switchbackfn_leave_requests".has_record(_write.key);
+    _saved := NULL;
+    -- A note of another run may be from before the backup, and its record may have been changed or deleted since.
+    _stands := CASE WHEN _write.present IS NULL OR NOT _write.present AND NOT _written THEN true
+                    WHEN _write.is_recent THEN _write.authority OR NOT _write.contested
+                    ELSE _write.existed AND NOT _write.contested END;
+    IF NOT _stands THEN
+      SELECT jsonb_build_object('displaced_from', 'old', 'deleted', NOT _written) || jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2)) INTO _saved
+      FROM (SELECT (_write.key).*) k;
+      UPDATE "switchback_leave_requests".versions t SET epoch = _write.epoch, counter = _write.counter FROM (SELECT (_write.key).*) k WHERE t."k1" = k.k1 AND t."k2" = k.k2;
+    ELSE
+      IF _write.contested AND (_write.present OR _written) THEN
+        _saved := jsonb_build_object('displaced_from', 'new', 'deleted', NOT _write.present,
+                                     'record', "switchbackfn_leave_requests".as_legible(_write.record), 'exactly', _write.written);
+      END IF;
+      UPDATE "switchback_leave_requests".versions t SET counter = _write.rival_counter FROM (SELECT (_write.key).*) k
+      WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND t.counter < _write.rival_counter;
+      _kept := _kept || _write.key;
+    END IF;
+    IF _saved IS NOT NULL THEN
+      WITH saved AS (INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_write.key), _saved) RETURNING id)
+      INSERT INTO "switchbackmv_leave_requests".displaced SELECT _link, id FROM saved;
+    END IF;
+  END LOOP;
+  PERFORM "switchbackfn_leave_requests".bump(_kept, 1);
+  PERFORM "switchbackfn_leave_requests".post(_kept, false);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.shape() RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN (SELECT settled FROM "switchbackfn_leave_requests".summary()) THEN '' ELSE 'unsettled' END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.skips_only_redundant_updates(_name text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT bool_or(p.oid = 'pg_catalog.suppress_redundant_updates_trigger'::regproc) AND NOT bool_or(prosrc ~* '\mreturn\M[^;]*\m(null|old)\M')
+          FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+          WHERE (tgrelid = to_regclass(_name) OR tgrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(_name))))
+            AND tgtype & 19 = 19 AND tgenabled <> 'D' AND pronamespace IS DISTINCT FROM to_regnamespace('"switchbackfn_leave_requests"')) IS TRUE
+     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = to_regclass(_name));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.slot(_link integer, _number integer) RETURNS regclass
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', _link, '_', _number))
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.spellings() RETURNS TABLE(relation regclass, name name, type regtype, type_name text, default_value text)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET quote_all_identifiers TO 'off'
+    AS $$
+BEGIN
+  -- A column's own default is among the facts.
+  RETURN QUERY
+    SELECT attrelid::regclass, attname, atttypid::regtype, format_type(atttypid, NULL),
+           CASE WHEN attidentity <> '' THEN pg_get_serial_sequence(attrelid::regclass::text, attname) WHEN NOT atthasdef THEN typdefault END
+    FROM unnest(ARRAY['public.leave_requests']::text[]) listed JOIN pg_attribute ON attrelid = to_regclass(listed) AND attnum > 0 AND NOT attisdropped JOIN pg_type t ON t.oid = atttypid;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.standing_for_port() RETURNS jsonb
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _gaps bigint := 0;
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
+  END IF;
+  IF NOT false THEN
+    _gaps := "switchbackfn_leave_requests".gaps((SELECT min(link) FROM "switchbackmv_leave_requests".links));
+  END IF;
+  RETURN (
+    SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', false, 'gaps', _gaps, 'links', jsonb_agg(l))
+    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+          FROM "switchbackfn_leave_requests".valid_fences GROUP BY link) l);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.still_current(_items switchbackfn_leave_requests.item[]) RETURNS switchbackfn_leave_requests.item[]
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[] := ARRAY(SELECT key FROM unnest(_items));
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_roots(_keys), "switchbackfn_leave_requests".bump(_keys, 0);
+  RETURN ARRAY(SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
+               WHERE EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_as_one(_link integer, _items switchbackfn_leave_requests.item[], _clash boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _stored boolean := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, false));
+BEGIN
+  IF _clash AND NOT _stored AND "switchbackfn_leave_requests".may_replace() THEN
+    _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, true));
+  END IF;
+  IF _clash AND NOT _stored THEN
+    PERFORM set_config('switchback.parking_1038803020', 'on', true);
+    _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, false));
+    PERFORM set_config('switchback.parking_1038803020', '', true);
+  END IF;
+  RETURN _stored;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_exactly(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _outer text;
+  _ignored text;
+  _difference record;
+  _written bigint;
+  _reached boolean;
+  _knotted boolean[];
+  _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
+BEGIN
+  SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
+         array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
+         array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
+         array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
+  INTO _gone0, _changed0, _columns0, _added0
+  FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
+        CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
+        CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
+ FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
+  IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
+
+    IF (CASE current_setting('switchback.updated_1038803020', true) WHEN 'keys' THEN _gone0 IS NOT NULL OR _changed0 IS NOT NULL
+                                               WHEN 'rows' THEN _gone0 IS NOT NULL AND _added0 IS NOT NULL END) THEN
+      -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
+      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
+        WHEN false OR current_setting('switchback.updated_1038803020') = 'keys' OR EXISTS (
+          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests".migration_in_progress_0 t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
+          WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'id']::text[])) THEN _changed0 END);
+    END IF;
+    _outer := current_setting('switchback.storing', true);
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    -- First those of the other tables, and then those that the one statement has left.
+    FOR _pass IN 1 .. 2 LOOP
+      IF coalesce(_knotted[1], false) = (_pass = 2) THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _gone0 IS NOT NULL THEN
+      IF cardinality(_gone0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _gone0[1];
+        BEGIN
+          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
+-- Inside the DELETE, a column of the table could take the variable's place.
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+      END IF;
+
+    END IF;
+      END IF;
+      EXIT WHEN _knotted IS NULL OR _pass = 2;
+      DECLARE
+        _parts text[] := '{}';
+        _expected bigint := 0;
+        _possible boolean := true;
+      BEGIN
+        IF _knotted[1] AND _gone0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _expected := _expected + cardinality(_gone0);
+        END IF;
+        IF _knotted[1] AND _changed0 IS NOT NULL THEN
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+                   '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
+                   1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
+                 _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
+          INTO _parts, _expected, _possible
+          FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
+        END IF;
+        IF _knotted[1] AND _added0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _expected := _expected + cardinality(_added0);
+        END IF;
+        -- More parts than this would take the planner too much memory.
+        IF _possible AND cardinality(_parts) BETWEEN 2 AND 200 THEN
+          BEGIN
+            EXECUTE 'WITH ' || "switchbackfn_leave_requests".as_one_statement(_parts) INTO _written USING _gone0, _changed0, _columns0, _added0;
+            IF _written < _expected THEN
+              RAISE triggered_data_change_violation;
+            END IF;
+            IF _knotted[1] THEN
+              _gone0 := NULL; _changed0 := NULL; _columns0 := NULL; _added0 := NULL;
+            END IF;
+          -- A trigger or a unique rule wants the rows one statement at a time.
+          EXCEPTION WHEN triggered_data_change_violation OR unique_violation OR exclusion_violation THEN
+            NULL;
+          END;
+        END IF;
+      END;
+    END LOOP;
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _changed0 IS NOT NULL THEN
+      IF cardinality(_changed0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _changed0[1];
+        BEGIN
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+WHERE t.ctid = r._place;
+      END IF;
+
+    END IF;
+    ELSE
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+    END IF;
+    IF NOT _reached THEN
+
+    END IF;
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _added0 IS NOT NULL THEN
+      IF cardinality(_added0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _added0[1];
+        BEGIN
+          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+        END;
+      ELSE
+        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+      END IF;
+
+    END IF;
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+
+    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_exactly_one(k switchbackfn_leave_requests.key, _record switchbackfn_leave_requests.record) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _outer text;
+  _ignored text;
+  _difference record;
+  _written bigint;
+  _reached boolean;
+  _knotted boolean[];
+  _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
+BEGIN
+  -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
+  FOR _difference IN SELECT ROW("employee_id", "id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
+                     FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM (SELECT (_record).*) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
+    IF _difference._held AND _difference._wanted THEN
+      _changed0 := array_append(_changed0, _difference._row);
+      _columns0 := array_append(_columns0, _difference._columns);
+    ELSIF _difference._wanted THEN
+      _added0 := array_append(_added0, _difference._row);
+    ELSE
+      _gone0 := array_append(_gone0, _difference._row);
+    END IF;
+  END LOOP;
+  IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
+
+    IF (CASE current_setting('switchback.updated_1038803020', true) WHEN 'keys' THEN _gone0 IS NOT NULL OR _changed0 IS NOT NULL
+                                               WHEN 'rows' THEN _gone0 IS NOT NULL AND _added0 IS NOT NULL END) THEN
+      -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
+      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
+        WHEN false OR current_setting('switchback.updated_1038803020') = 'keys' OR EXISTS (
+          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests".migration_in_progress_0 t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
+          WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'id']::text[])) THEN _changed0 END);
+    END IF;
+    _outer := current_setting('switchback.storing', true);
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    -- First those of the other tables, and then those that the one statement has left.
+    FOR _pass IN 1 .. 2 LOOP
+      IF coalesce(_knotted[1], false) = (_pass = 2) THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _gone0 IS NOT NULL THEN
+      IF cardinality(_gone0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _gone0[1];
+        BEGIN
+          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
+-- Inside the DELETE, a column of the table could take the variable's place.
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+      END IF;
+
+    END IF;
+      END IF;
+      EXIT WHEN _knotted IS NULL OR _pass = 2;
+      DECLARE
+        _parts text[] := '{}';
+        _expected bigint := 0;
+        _possible boolean := true;
+      BEGIN
+        IF _knotted[1] AND _gone0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _expected := _expected + cardinality(_gone0);
+        END IF;
+        IF _knotted[1] AND _changed0 IS NOT NULL THEN
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+                   '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
+                   1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
+                 _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
+          INTO _parts, _expected, _possible
+          FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
+        END IF;
+        IF _knotted[1] AND _added0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _expected := _expected + cardinality(_added0);
+        END IF;
+        -- More parts than this would take the planner too much memory.
+        IF _possible AND cardinality(_parts) BETWEEN 2 AND 200 THEN
+          BEGIN
+            EXECUTE 'WITH ' || "switchbackfn_leave_requests".as_one_statement(_parts) INTO _written USING _gone0, _changed0, _columns0, _added0;
+            IF _written < _expected THEN
+              RAISE triggered_data_change_violation;
+            END IF;
+            IF _knotted[1] THEN
+              _gone0 := NULL; _changed0 := NULL; _columns0 := NULL; _added0 := NULL;
+            END IF;
+          -- A trigger or a unique rule wants the rows one statement at a time.
+          EXCEPTION WHEN triggered_data_change_violation OR unique_violation OR exclusion_violation THEN
+            NULL;
+          END;
+        END IF;
+      END;
+    END LOOP;
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _changed0 IS NOT NULL THEN
+      IF cardinality(_changed0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _changed0[1];
+        BEGIN
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+WHERE t.ctid = r._place;
+      END IF;
+
+    END IF;
+    ELSE
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+    END IF;
+    IF NOT _reached THEN
+
+    END IF;
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _added0 IS NOT NULL THEN
+      IF cardinality(_added0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _added0[1];
+        BEGIN
+          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+        END;
+      ELSE
+        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+      END IF;
+
+    END IF;
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+
+    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_held_back(_link integer, _all boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _items "switchbackfn_leave_requests".item[] := ARRAY(SELECT ROW(ROW(k1, k2), epoch, counter, "switchbackfn_leave_requests".record_of(record), 1,
+    false)::"switchbackfn_leave_requests".item
+                                 FROM "switchbackfn_leave_requests".held_back WHERE clash OR _all);
+BEGIN
+  IF NOT "switchbackfn_leave_requests".store_as_one(_link, _items, EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE clash)) THEN
+    RETURN false;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".note_changed(link, array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key)) FROM "switchbackfn_leave_requests".held_back WHERE link <> _link AND (clash OR _all) GROUP BY link;
+  DELETE FROM "switchbackfn_leave_requests".held_back WHERE clash OR _all;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_items(_link integer, _items switchbackfn_leave_requests.item[]) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _rejections "switchbackfn_leave_requests".rejection[] := ARRAY(SELECT r FROM "switchbackfn_leave_requests".try_items(_link, _items, false) r);
+  _still bigint[];
+BEGIN
+  IF _rejections <> '{}' THEN
+    -- One record may have wanted a unique value that a later one gave up.
+    _rejections := ARRAY(SELECT r FROM "switchbackfn_leave_requests".try_items(_link, "switchbackfn_leave_requests".rejected(_items, _rejections), false) r);
+    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND "switchbackfn_leave_requests".may_replace() THEN
+      _still := ARRAY(SELECT r.unit FROM "switchbackfn_leave_requests".try_items(
+        _link, "switchbackfn_leave_requests".rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true) r);
+      _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
+    END IF;
+  END IF;
+  IF _rejections = '{}' THEN
+    RETURN NULL;
+  END IF;
+  _items := "switchbackfn_leave_requests".rejected(_items, _rejections);
+  IF NOT false THEN
+    PERFORM "switchbackfn_leave_requests".keep_as_misfits(_link, _items, _rejections), "switchbackfn_leave_requests".set_versions(_items);
+    RETURN NULL;
+  ELSIF "switchbackfn_leave_requests".store_with_held_back(_link, _items, _rejections) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT format('the old store has restarted, and cannot take back record %s: %s',
+                        "switchbackfn_leave_requests".label_of(key), reason)
+          FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit) LIMIT 1);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_newer(_link integer, _parcel switchbackfn_leave_requests.parcel, OUT _doubt text) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _items "switchbackfn_leave_requests".item[];
+  _undoing text;
+BEGIN
+  _items := ARRAY(
+    SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t
+                      WHERE t."k1" = k.k1 AND t."k2" = k.k2
+                        AND NOT "switchbackfn_leave_requests".is_higher(i.epoch, i.counter, t.epoch, t.counter) OFFSET 0)
+          -- The bounds spare a fresh write the call.
+          AND NOT ((i.epoch < (SELECT coalesce(min(readmit), 0) FROM "switchbackmv_leave_requests".marks WHERE link = _link)
+                    OR ARRAY[i.epoch, i.counter] <= (SELECT coalesce(max(ARRAY[epoch, counter]), '{}') FROM "switchbackmv_leave_requests".horizons))
+                   AND "switchbackfn_leave_requests".is_spent(i.key, i.epoch, i.counter))
+       -- A misfit may have wanted a unique value that has been given up since.
+       OR NOT false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0)
+          AND EXISTS (SELECT FROM "switchback_leave_requests".versions t
+            WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
+  IF cardinality(_items) > 0 THEN
+    -- A disk from before the move fences no SQL.
+    IF false AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".marks WHERE link = _link) THEN
+      IF EXISTS (SELECT FROM "switchbackfn_leave_requests".list_unfenced(_link, 1)) THEN
+        RAISE SQLSTATE 'SB503' USING MESSAGE = 'what SQL has written since its restart has yet to be compared';
+      END IF;
+    END IF;
+    IF "switchbackfn_leave_requests".owes() THEN
+      PERFORM "switchbackfn_leave_requests".save_owed(ARRAY(SELECT key FROM unnest(_items)));
+    END IF;
+    _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN "switchbackfn_leave_requests".lend_values(_parcel) END;
+    _doubt := "switchbackfn_leave_requests".store_items(_link, _items);
+    IF _undoing <> '' THEN
+      EXECUTE _undoing;
+    END IF;
+    IF NOT false AND EXISTS (SELECT FROM unnest(_items) WHERE unfit) THEN
+      -- A record that could not be read is kept as it came, since this is its second copy.
+      UPDATE "switchbackmv_leave_requests".misfits t SET record = sent.written
+      FROM (SELECT unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) AS key, unnest(_parcel.records::text[]) AS written) sent, LATERAL (SELECT (sent.key).*) k
+      WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND t.record IS NULL AND sent.key IN (SELECT key FROM unnest(_items) WHERE unfit);
+    END IF;
+    PERFORM "switchbackfn_leave_requests".note_changed(_link, ARRAY(SELECT key FROM unnest(_items))),
+            "switchbackfn_leave_requests".keep_added(_parcel, CASE WHEN _doubt IS NULL THEN _items ELSE ARRAY(
+              SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k WHERE EXISTS (
+                SELECT FROM "switchback_leave_requests".versions t
+                  WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (i.epoch, i.counter))) END);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_old(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _outer text;
+  _ignored text;
+  _difference record;
+  _written bigint;
+  _reached boolean;
+  _knotted boolean[];
+  _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
+BEGIN
+  SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
+         array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
+         array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
+         array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
+  INTO _gone0, _changed0, _columns0, _added0
+  FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
+        CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
+        CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
+ FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
+  IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
+
+    _outer := current_setting('switchback.storing', true);
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    -- First those of the other tables, and then those that the one statement has left.
+    FOR _pass IN 1 .. 2 LOOP
+      IF coalesce(_knotted[1], false) = (_pass = 2) THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _gone0 IS NOT NULL THEN
+      IF cardinality(_gone0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _gone0[1];
+        BEGIN
+          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
+-- Inside the DELETE, a column of the table could take the variable's place.
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+      END IF;
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      -- An earlier statement's trigger or cascade may have taken the others.
+      IF _written < cardinality(_gone0) THEN
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
+      END IF;
+    END IF;
+      END IF;
+      EXIT WHEN _knotted IS NULL OR _pass = 2;
+      DECLARE
+        _parts text[] := '{}';
+        _expected bigint := 0;
+        _possible boolean := true;
+      BEGIN
+        IF _knotted[1] AND _gone0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _expected := _expected + cardinality(_gone0);
+        END IF;
+        IF _knotted[1] AND _changed0 IS NOT NULL THEN
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+                   '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
+                   1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
+                 _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
+          INTO _parts, _expected, _possible
+          FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
+        END IF;
+        IF _knotted[1] AND _added0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _expected := _expected + cardinality(_added0);
+        END IF;
+        -- More parts than this would take the planner too much memory.
+        IF _possible AND cardinality(_parts) BETWEEN 2 AND 200 THEN
+          BEGIN
+            EXECUTE 'WITH ' || "switchbackfn_leave_requests".as_one_statement(_parts) INTO _written USING _gone0, _changed0, _columns0, _added0;
+            IF _written < _expected THEN
+              RAISE triggered_data_change_violation;
+            END IF;
+            IF _knotted[1] THEN
+              _gone0 := NULL; _changed0 := NULL; _columns0 := NULL; _added0 := NULL;
+            END IF;
+          -- A trigger or a unique rule wants the rows one statement at a time.
+          EXCEPTION WHEN triggered_data_change_violation OR unique_violation OR exclusion_violation THEN
+            NULL;
+          END;
+        END IF;
+      END;
+    END LOOP;
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _changed0 IS NOT NULL THEN
+      IF cardinality(_changed0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _changed0[1];
+        BEGIN
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+WHERE t.ctid = r._place;
+      END IF;
+
+    END IF;
+    ELSE
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+    END IF;
+    IF NOT _reached THEN
+        -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled()
+        FROM (SELECT unnest(_changed0) AS wanted, unnest(_columns0) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
+        WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_leave_requests".skips_only_redundant_updates('public.leave_requests')
+               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
+    END IF;
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _added0 IS NOT NULL THEN
+      IF cardinality(_added0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _added0[1];
+        BEGIN
+          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+        END;
+      ELSE
+        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+      END IF;
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      IF _written < cardinality(_added0) THEN
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled();
+      END IF;
+    END IF;
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+
+    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_old_one(k switchbackfn_leave_requests.key, _record switchbackfn_leave_requests.record) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _outer text;
+  _ignored text;
+  _difference record;
+  _written bigint;
+  _reached boolean;
+  _knotted boolean[];
+  _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
+BEGIN
+  -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
+  FOR _difference IN SELECT ROW("employee_id", "id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
+                     FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
+-- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM (SELECT (_record).*) r WHERE r."employee_id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
+) q) t) w
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
+WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
+    IF _difference._held AND _difference._wanted THEN
+      _changed0 := array_append(_changed0, _difference._row);
+      _columns0 := array_append(_columns0, _difference._columns);
+    ELSIF _difference._wanted THEN
+      _added0 := array_append(_added0, _difference._row);
+    ELSE
+      _gone0 := array_append(_gone0, _difference._row);
+    END IF;
+  END LOOP;
+  IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
+
+    _outer := current_setting('switchback.storing', true);
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    -- First those of the other tables, and then those that the one statement has left.
+    FOR _pass IN 1 .. 2 LOOP
+      IF coalesce(_knotted[1], false) = (_pass = 2) THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _gone0 IS NOT NULL THEN
+      IF cardinality(_gone0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _gone0[1];
+        BEGIN
+          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
+-- Inside the DELETE, a column of the table could take the variable's place.
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+      END IF;
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      -- An earlier statement's trigger or cascade may have taken the others.
+      IF _written < cardinality(_gone0) THEN
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
+      END IF;
+    END IF;
+      END IF;
+      EXIT WHEN _knotted IS NULL OR _pass = 2;
+      DECLARE
+        _parts text[] := '{}';
+        _expected bigint := 0;
+        _possible boolean := true;
+      BEGIN
+        IF _knotted[1] AND _gone0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _expected := _expected + cardinality(_gone0);
+        END IF;
+        IF _knotted[1] AND _changed0 IS NOT NULL THEN
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+                   '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
+                   1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
+                 _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
+          INTO _parts, _expected, _possible
+          FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
+        END IF;
+        IF _knotted[1] AND _added0 IS NOT NULL THEN
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _expected := _expected + cardinality(_added0);
+        END IF;
+        -- More parts than this would take the planner too much memory.
+        IF _possible AND cardinality(_parts) BETWEEN 2 AND 200 THEN
+          BEGIN
+            EXECUTE 'WITH ' || "switchbackfn_leave_requests".as_one_statement(_parts) INTO _written USING _gone0, _changed0, _columns0, _added0;
+            IF _written < _expected THEN
+              RAISE triggered_data_change_violation;
+            END IF;
+            IF _knotted[1] THEN
+              _gone0 := NULL; _changed0 := NULL; _columns0 := NULL; _added0 := NULL;
+            END IF;
+          -- A trigger or a unique rule wants the rows one statement at a time.
+          EXCEPTION WHEN triggered_data_change_violation OR unique_violation OR exclusion_violation THEN
+            NULL;
+          END;
+        END IF;
+      END;
+    END LOOP;
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _changed0 IS NOT NULL THEN
+      IF cardinality(_changed0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _changed0[1];
+        BEGIN
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+        END;
+      ELSE
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+WHERE t.ctid = r._place;
+      END IF;
+
+    END IF;
+    ELSE
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+    END IF;
+    IF NOT _reached THEN
+        -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled()
+        FROM (SELECT unnest(_changed0) AS wanted, unnest(_columns0) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
+        WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_leave_requests".skips_only_redundant_updates('public.leave_requests')
+               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
+    END IF;
+-- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
+    IF _added0 IS NOT NULL THEN
+      IF cardinality(_added0) = 1 THEN
+        DECLARE
+          r "switchbackfn_leave_requests".row_0 := _added0[1];
+        BEGIN
+          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+        END;
+      ELSE
+        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+      END IF;
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      IF _written < cardinality(_added0) THEN
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled();
+      END IF;
+    END IF;
+    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+
+    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_one(k switchbackfn_leave_requests.key, _given switchbackfn_leave_requests.record) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".record;
+  _stored boolean;
+  _ignored text;
+BEGIN
+  IF _given."employee_id" IS NOT NULL AND -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)) THEN
+-- Only an agent's own call comes here, so no storing is under way around it.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = _given."reason", "status" = _given."status", "note" = _given."note", "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
+    RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
+    _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END));
+  END IF;
+  IF _stored IS NOT TRUE THEN
+    IF NOT false AND "switchbackfn_leave_requests".ties() <> '{}' THEN
+      RAISE feature_not_supported;
+    END IF;
+    SET CONSTRAINTS ALL DEFERRED;
+    _ignored := set_config('switchback.keys_being_put_1038803020', ARRAY[k]::text, true);
+    _ignored := "switchbackfn_leave_requests".store_exactly_one(k, _given);
+    SET CONSTRAINTS ALL IMMEDIATE;
+    _ignored := set_config('switchback.keys_being_put_1038803020', '', true);
+    -- Only land keeps a note of that.
+    IF NOT false AND current_setting('switchback.reached', true) <> '' THEN
+      RAISE feature_not_supported;
+    END IF;
+    _after := (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2);
+  END IF;
+  IF (_given *= _after OR "switchbackfn_leave_requests".same(_given, _after)) IS NOT TRUE THEN
+    PERFORM "switchbackfn_leave_requests".require_same(ARRAY[k], ARRAY[_given], ARRAY[_after]);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_watched(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _before "switchbackfn_leave_requests".tie[] := "switchbackfn_leave_requests".ties();
+  _tie text;
+BEGIN
+  IF _replace THEN
+    PERFORM "switchbackfn_leave_requests".store_exactly(_keys, '{}');
+  END IF;
+  PERFORM "switchbackfn_leave_requests".store_exactly(_keys, _records);
+  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before)
+  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_whole(_link integer, _items switchbackfn_leave_requests.item[], _cascades text, _steps switchbackfn_leave_requests.step[]) RETURNS switchbackfn_leave_requests.refusal
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _records "switchbackfn_leave_requests".record[];
+  _replace boolean;
+  _refusal "switchbackfn_leave_requests".refusal;
+  _reason text;
+  _context text;
+  _constraint text;
+  _ignored text;
+BEGIN
+  SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
+  FOREACH _replace IN ARRAY '{false, true}'::boolean[] LOOP
+    BEGIN
+      _ignored := "switchbackfn_leave_requests".require_fit(_items);
+      IF "switchbackfn_leave_requests".owes() THEN
+        PERFORM "switchbackfn_leave_requests".save_owed(_keys);
+      END IF;
+      IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
+        RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
+      END IF;
+      _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN "switchbackfn_leave_requests".store_one(_keys[1], _records[1])
+                       ELSE "switchbackfn_leave_requests".put(_keys, _records, _replace, _cascades, _steps) END;
+      _ignored := "switchbackfn_leave_requests".note_changed(_link, _keys);
+      RETURN NULL;
+    EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+      GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
+      _reason := "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context);
+      IF _reason IS NULL THEN
+        RAISE;
+      ELSIF NOT _replace THEN
+        _refusal := ROW(SQLSTATE, _reason);
+      END IF;
+      EXIT WHEN ("switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint) AND "switchbackfn_leave_requests".may_replace()) IS NOT TRUE;
+    END;
+  END LOOP;
+  RETURN _refusal;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_with_held_back(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _has_room boolean;
+  _kept bigint;
+  _clashing bigint;
+BEGIN
+  -- Held until the commit. Whoever finds it taken comes again.
+  IF NOT (SELECT bool_and(pg_try_advisory_xact_lock(4461624999284310016 + link)) FROM "switchbackmv_leave_requests".links WHERE reconciling) THEN
+    RETURN false;
+  END IF;
+  DELETE FROM "switchbackfn_leave_requests".held_back k
+  WHERE (k."k1", k."k2") IN (SELECT (i.key).* FROM unnest(_items) i)
+     OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links l JOIN "switchbackfn_leave_requests".valid_fences f USING (link)
+                    WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
+     OR EXISTS (SELECT FROM "switchback_leave_requests".versions t
+       WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter));
+  SELECT count(*) < 20000 AND coalesce(sum(octet_length(record)), 0) < 16777216 INTO _has_room FROM "switchbackfn_leave_requests".held_back;
+  WITH kept AS (
+    INSERT INTO "switchbackfn_leave_requests".held_back
+    SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), "switchbackmv_leave_requests".links l
+    WHERE l.link = _link AND l.reconciling AND (r.clash OR _has_room AND NOT i.unfit)
+    RETURNING clash)
+  SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+  IF (CASE WHEN _clashing > 0 THEN "switchbackfn_leave_requests".store_held_back(_link, false) END) THEN
+    IF _clashing = _kept THEN
+      RETURN _kept = cardinality(_items);
+    END IF;
+  END IF;
+  RETURN CASE WHEN _kept > 0 AND EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE NOT clash) THEN "switchbackfn_leave_requests".store_held_back(_link, true) ELSE false END
+     AND _kept = cardinality(_items);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.summary(OUT fingerprint text, OUT settled boolean) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  SELECT r.fingerprint, r.settled INTO fingerprint, settled FROM "switchbackfn_leave_requests".reading r WHERE r.settled IS NOT NULL AND "switchbackfn_leave_requests".facts_are_known();
+  IF NOT FOUND THEN
+    SELECT s.fingerprint, s.settled INTO fingerprint, settled FROM "switchbackfn_leave_requests".summed_up s;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.survey(OUT records bigint, OUT bounds json) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  SELECT s._records / 1, to_json(ARRAY(SELECT to_json("switchbackfn_leave_requests".parts_of(bound)) FROM (SELECT unnest(s._bounds) AS bound) b))
+  INTO records, bounds FROM "switchbackfn_leave_requests".cut_keys() s;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.table_with_keyless_rows() RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _table text;
+  _query text;
+  _found boolean;
+BEGIN
+  FOR _table, _query IN
+    SELECT relation, format('SELECT EXISTS (SELECT FROM %s WHERE %I IS NULL)', relation, attname)
+    FROM "switchbackfn_leave_requests".record_keys JOIN pg_attribute a ON attrelid = to_regclass(relation) AND attname = ANY (columns)
+    WHERE relation = ANY (ARRAY['public.leave_requests']::text[]) AND NOT -- Of the column a. From release 18 on, its NOT NULL rule may be NOT VALID, and leave the nulls from before.
+(a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint rule
+                              WHERE rule.conrelid = a.attrelid AND rule.contype = 'n' AND rule.conkey = ARRAY[a.attnum]
+                                AND NOT rule.convalidated))
+  LOOP
+    EXECUTE _query INTO _found;
+    IF _found THEN
+      RETURN _table;
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tags_stand() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE kind = 'owed') THEN false
+              WHEN EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE id <> 0)
+                THEN NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_forms WHERE changes_records)
+              ELSE true END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer) RETURNS record
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _keys "switchbackfn_leave_requests".key[];
+  _fitting integer;
+  _awaited "switchbackfn_leave_requests".key[];
+  _places integer[];
+  _whole record;
+BEGIN
+  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM "switchbackfn_leave_requests".valid_fences f WHERE link = _link;
+  IF take.epochs IS NULL THEN
+    PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  END IF;
+  SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM "switchbackmv_leave_requests".links l WHERE link = _link;
+  _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM (SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2 LIMIT _limit) k);
+  more := cardinality(_keys) = _limit;
+  IF cardinality(_keys) > 1 THEN
+    _fitting := coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
+    more := more OR _fitting < cardinality(_keys);
+    _keys := _keys[:_fitting];
+  END IF;
+  IF more THEN
+    SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
+    FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
+          WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
+    _fitting := coalesce("switchbackfn_leave_requests".parcelful(_awaited), cardinality(_awaited), 0);
+    _whole := "switchbackfn_leave_requests".whole_transactions(_link, _awaited[:_fitting] || _keys);
+    covered := _places[least(_fitting, _whole._taken) + 1] - 1;
+    _keys := _whole._keys;
+  END IF;
+  IF _keys <> '{}' THEN
+    parcel := "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_back(_parcel switchbackfn_leave_requests.parcel) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+DECLARE
+  _item "switchbackfn_leave_requests".item;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  FOREACH _item IN ARRAY "switchbackfn_leave_requests".still_current(ARRAY(SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i WHERE NOT unfit AND "switchbackfn_leave_requests".is_served(key))) LOOP
+    BEGIN
+      PERFORM "switchbackfn_leave_requests".overwrite(ARRAY[_item]);
+    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+      NULL; -- It stays as it was, and is reported as a difference.
+    END;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  -- So that it cannot rise once a later readmit has begun.
+  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link FOR SHARE;
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _readmit), "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _number integer := 0;
+  _slot regclass;
+  _pauses integer := 0;
+  _ignored text;
+BEGIN
+  LOOP
+    _number := _number + 1;
+    _slot := "switchbackfn_leave_requests".slot(_link, _number);
+    EXIT WHEN pg_try_advisory_xact_lock(1398227473, _slot::integer);
+    IF _slot IS NULL THEN
+      _pauses := _pauses + 1;
+      IF _pauses > 500 THEN
+        RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
+          HINT = 'Retry the transaction.';
+      END IF;
+      _number := 0;
+      _ignored := pg_sleep(0.002);
+    END IF;
+  END LOOP;
+  -- A setval could lower it.
+  WHILE "switchbackfn_leave_requests".in_slot(_link, 0) < _number LOOP
+    _ignored := nextval("switchbackfn_leave_requests".slot(_link, 0));
+  END LOOP;
+  _ignored := "switchbackfn_leave_requests".require_none_missed(_link, _gaps);
+  _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, _xid));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_up_added(_from text[], _size integer) RETURNS text[]
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key;
+  _kept record;
+  _unwritten boolean;
+  k "switchbackfn_leave_requests".key;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
+          pg_advisory_xact_lock_shared(1398227456, 1038803020), set_config('switchback.landing_1038803020', 'on', true);
+  FOR _kept IN SELECT * FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" LIMIT _size)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" LIMIT _size)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" LIMIT _size)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."k1", t."k2" LIMIT _size)) t LOOP
+    k := ROW(_kept."k1", _kept."k2");
+    CONTINUE WHEN _kept.amendment <> "switchbackfn_leave_requests".amendment() OR NOT "switchbackfn_leave_requests".is_served(k);
+    SELECT counter = _kept.counter INTO _unwritten FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR NO KEY UPDATE;
+    IF (SELECT bool_and("switchbackfn_leave_requests".put_added(r, _unwritten IS TRUE)) FROM jsonb_array_elements(_kept.rows) r) THEN
+      DELETE FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2;
+    END IF;
+  END LOOP;
+  RETURN CASE WHEN k IS NOT NULL THEN "switchbackfn_leave_requests".parts_of(k) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tell_listed(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".tell_seen(ARRAY(SELECT writer FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.xmin AS writer FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.xmin AS writer FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") )
+UNION ALL (SELECT t.xmin AS writer FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.xmin AS writer FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tell_port(_ticket json) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE INFO SQLSTATE 'SB001' USING MESSAGE =
+    json_build_object('dataset', 'leave_requests', 'ticket', _ticket, 'transaction', pg_current_xact_id()::text::bigint);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tell_seen(_writers xid[]) RETURNS void
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _next bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+BEGIN
+  IF cardinality(_writers) > 0 THEN
+    RAISE INFO SQLSTATE 'SB203' USING MESSAGE = 'switchback: the newest transaction that was read', HINT = extract(epoch FROM pg_postmaster_start_time())::text,
+      DETAIL = (SELECT max(_next - ((_next - w::text::bigint) & 4294967295)) FROM unnest(_writers) w);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.this_statement(_batches refcursor) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('track_counts')::boolean
+    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) t(relation), "switchbackfn_leave_requests".counts_of(t.relation) c)
+    ELSE _batches::text END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _xid bigint) RETURNS bigint[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE tied(id) AS (
+      SELECT _xid
+      UNION
+      SELECT other.xid FROM tied, LATERAL (
+        SELECT DISTINCT e.xid FROM unnest("switchbackfn_leave_requests".posted_by(_link, ARRAY[tied.id])) k,
+          LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) e
+        WHERE e.xid NOT IN (0, tied.id) OFFSET 0) other
+      WHERE NOT "switchbackfn_leave_requests".is_bulk(other.xid))
+    SELECT id FROM tied LIMIT 100);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.ties() RETURNS switchbackfn_leave_requests.tie[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  -- By way of their triggers, since no index finds a key by its parent.
+  RETURN ARRAY(
+    SELECT ROW(k.oid, format('the foreign key %I on %s', k.conname, k.conrelid::regclass), k.confdeltype NOT IN ('a', 'r'),
+               "switchbackfn_leave_requests".counts_of(k.confrelid), "switchbackfn_leave_requests".counts_of(k.conrelid))::"switchbackfn_leave_requests".tie
+    FROM pg_constraint k
+    WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = ANY (
+            ARRAY['public.leave_requests']::text[]::regclass[]::oid[] || ARRAY(SELECT relid::oid FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]) t(whole), pg_partition_tree(whole)))))
+      AND k.contype = 'f' AND k.conparentid = 0 AND coalesce(pg_partition_root(k.conrelid), k.conrelid) <> ALL (ARRAY['public.leave_requests']::text[]::regclass[]));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.ties_to_record(_key pg_constraint, _child_key text[], _parent_key text[]) RETURNS boolean
+    LANGUAGE sql
+    AS $$
+  SELECT "switchbackfn_leave_requests".column_names(_key.conrelid, _key.conkey) = _child_key AND "switchbackfn_leave_requests".column_names(_key.confrelid, _key.confkey) = _parent_key
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.triggered_among(_relations oid[]) RETURNS SETOF oid
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgrelid = ANY (_relations) AND NOT tgisinternal AND tgname !~ '^(0_)?switchback_'
+                       AND strpos(pg_get_triggerdef(oid), 'switchback.landing_1038803020') = 0
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.triggered_tables() RETURNS SETOF oid
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT * FROM "switchbackfn_leave_requests".triggered_among(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) WHERE false
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.trim_decisions(_link integer, _marked bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  DELETE FROM "switchbackmv_leave_requests".decisions
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM "switchbackmv_leave_requests".decisions
+    WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.truncated() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  IF to_regclass('public.leave_requests') IS NOT NULL AND current_setting('transaction_isolation') = 'read committed' THEN
+    IF NOT row_security_active('public.leave_requests') AND NOT EXISTS (SELECT FROM public.leave_requests) THEN
+      RETURN NULL;
+    END IF;
+  END IF;
+  INSERT INTO "switchback_leave_requests".overhauls DEFAULT VALUES;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean) RETURNS SETOF switchbackfn_leave_requests.rejection
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _records "switchbackfn_leave_requests".record[];
+  _reason text;
+  _units bigint[];
+  _middle bigint;
+  _context text;
+  _constraint text;
+BEGIN
+  SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
+  -- A restored disk may have rows that were pointed elsewhere before the delete. The new store's own tables know nothing of the old one's.
+  PERFORM "switchbackfn_leave_requests".require_fit(_items),
+          "switchbackfn_leave_requests".put(_keys, _records, _replace, CASE WHEN doubt OR NOT false THEN 'never' ELSE 'alone' END)
+  FROM "switchbackmv_leave_requests".links WHERE link = _link;
+  PERFORM "switchbackfn_leave_requests".set_versions(_items);
+  IF NOT false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits) THEN
+    DELETE FROM "switchbackmv_leave_requests".misfits
+    WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM unnest(_keys) k));
+  END IF;
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
+  _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
+  _reason := "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context);
+  IF _reason IS NULL THEN
+    RAISE;
+  ELSIF cardinality(_units) = 1 THEN
+    RETURN NEXT ROW(_units[1], _reason, SQLERRM, "switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint));
+  ELSE
+    _middle := _units[cardinality(_units) / 2];
+    RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit <= _middle), _replace);
+    RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit > _middle), _replace);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.turn_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _gate text;
+BEGIN
+  PERFORM pg_advisory_xact_lock(1398227488, 1038803020);
+  FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$' LOOP
+    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, "switchbackfn_leave_requests".new_gate_name());
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE = '55P03' OR -- Null if there is none. It changes with any of them.
+(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
+ WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
+    RAISE;
+  END IF;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.types_hold() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM (VALUES ('public.leave_requests', 'employee_id', 'bigint'), ('public.leave_requests', 'id', 'bigint'), ('public.leave_requests', 'first_day', 'date'), ('public.leave_requests', 'days', 'integer'), ('public.leave_requests', 'reason', 'text'), ('public.leave_requests', 'status', 'text'), ('public.leave_requests', 'note', 'text'), ('public.leave_requests', 'revision', 'integer')) c(relation, name, type), pg_attribute a JOIN pg_type t ON t.oid = a.atttypid, format_type(t.oid, a.atttypmod) held
+             WHERE a.attrelid = c.relation::regclass AND a.attname = c.name AND c.type NOT IN (held, t.typnamespace::regnamespace || '.' || held)) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the type of a column has changed, and the agent has yet to follow it';
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unfinished(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _run bigint;
+  _reconciling boolean;
+  _xids bigint[];
+BEGIN
+  SELECT admitted_at, reconciling INTO _run, _reconciling FROM "switchbackmv_leave_requests".links
+  WHERE link = _link AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND NOT alone);
+  IF NOT _reconciling THEN
+    _xids := ARRAY(SELECT "switchbackfn_leave_requests".in_slot(_link, n) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n);
+  END IF;
+  RETURN QUERY
+    WITH prepared AS (
+      SELECT split_part(gid, ':', -2)::bigint AS run, split_part(gid, ':', -1)::bigint AS xid,
+             (extract(epoch FROM clock_timestamp() - prepared) * 1000)::bigint AS millis
+      FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^[^:]*:[^:]*(:\d{1,18}){3}$'
+        AND starts_with(gid, concat('switchback:leave_requests:', _link, ':'))),
+    slotted AS MATERIALIZED (
+      SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
+      WHERE s.xid <> 0)
+    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    UNION ALL
+    SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
+    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
+      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unfit_keys(_parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT CASE WHEN starts_with(_parcel.unfit, '+') THEN (substr(_parcel.unfit, 2)::text[])[1]
+              ELSE _parcel.unfit END::"switchbackfn_leave_requests".key[]
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unknown_among(_link integer, _epoch bigint, _parcel switchbackfn_leave_requests.parcel) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key) FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) k
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unpack(_parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.item[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _unfit "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".unfit_keys(_parcel);
+  _ignored text := "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[]);
+BEGIN
+  RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit))::"switchbackfn_leave_requests".item
+               FROM (SELECT unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
+                            unnest(_parcel.counters::bigint[]) AS counter,
+                              "switchbackfn_leave_requests".exact_record_of(unnest(_parcel.records::text[])) AS record,
+                            unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) i);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  -- A value that the types here do not know yet, as of an enum, is its own record's trouble and must not stop the others.
+  RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit) OR written IS NOT NULL AND record::text IS NULL)::"switchbackfn_leave_requests".item
+               FROM (SELECT *, "switchbackfn_leave_requests".read_record(written) AS record
+                     FROM (SELECT unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
+                                  unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::text[]) AS written,
+                                  unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) sent OFFSET 0) i);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unseal() RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  PERFORM setval(c.oid, 0) FROM pg_class c
+    JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (1398227473, c.oid, 2)
+  WHERE c.oid = nullif(current_setting('switchback.sealed_in_1038803020', true), '')::oid AND c.relnamespace = '"switchbackmv_leave_requests"'::regnamespace
+    AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
+    AND NOT "switchbackfn_leave_requests".is_lost(pg_sequence_last_value(c.oid));
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.without_prose(_sql text) RETURNS text
+    LANGUAGE sql IMMUTABLE
+    RETURN regexp_replace(_sql, '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\m[eE]''(?:[^''\\]|\\.|'''')*''|''[^'']*'''::text, ' '::text, 'g'::text);
+
+CREATE FUNCTION switchbackfn_leave_requests.unsteadiness(_sql text) RETURNS text
+    LANGUAGE sql STABLE
+    RETURN COALESCE(('uses '::text || lower("substring"(regexp_replace(switchbackfn_leave_requests.without_prose(_sql), '("\w+"|\.\w+\M)(?!\s*\()'::text, ' '::text, 'g'::text), '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M|age(?=\s*\([^,()]*\))|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())'::text))), (('reads the clock, by taking the word '::text || switchbackfn_leave_requests.clock_word(_sql)) || ' for a date or a time'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.update_columns(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _statement text;
+  _expected bigint;
+  _written bigint;
+  _reached boolean := true;
+  _together integer;
+BEGIN
+  IF _columns[1] = ALL (_columns) THEN
+    _statement := "switchbackfn_leave_requests".set_list(_assignments, _columns[1]);
+    IF _statement IS NULL THEN
+      RETURN true;
+    END IF;
+    EXECUTE "switchbackfn_leave_requests".update_of(_table, _statement, _same_row, 'unnest($1)') USING _rows;
+    GET DIAGNOSTICS _written = ROW_COUNT;
+    RETURN _written = cardinality(_rows);
+  END IF;
+  _together := CASE WHEN "switchbackfn_leave_requests".has_statement_triggers_on_columns(_name) THEN 1 ELSE 200 END;
+  FOR _statement, _expected IN
+    SELECT 'WITH given AS MATERIALIZED (SELECT unnest($1) AS wanted, unnest($2) AS columns), ' || "switchbackfn_leave_requests".as_one_statement(array_agg(
+             "switchbackfn_leave_requests".update_of(_table, list, _same_row, format('(SELECT (g.wanted).* FROM given g WHERE g.columns = %L)', columns)))), sum(size)
+    FROM "switchbackfn_leave_requests".column_sets(_assignments, _columns) WITH ORDINALITY GROUP BY ordinality / _together
+  LOOP
+    EXECUTE _statement INTO _written USING _rows, _columns;
+    _reached := _reached AND _written = _expected;
+  END LOOP;
+  RETURN _reached;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.update_in_some_order(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[], _identity text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _left integer[];
+  _failed integer[];
+  _i integer;
+  _tries bigint := 10 * cardinality(_rows) + 100;
+  _reached boolean := true;
+BEGIN
+  _columns := array_replace(_columns, NULL, repeat('1', cardinality(_assignments))::varbit);
+  BEGIN
+    RETURN "switchbackfn_leave_requests".update_columns(_name, _table, _same_row, _assignments, _rows, _columns);
+  EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+    NULL;
+  END;
+  IF current_setting('switchback.parking_1038803020', true) = 'on' THEN
+    PERFORM "switchbackfn_leave_requests".park(_name, _table, _same_row, _assignments, _rows, _columns);
+  END IF;
+  EXECUTE format('SELECT array_agg(g.n ORDER BY %s) FROM (SELECT unnest($1) AS wanted, generate_subscripts($1, 1) AS n) g, LATERAL (SELECT (g.wanted).*) r',
+                 _identity) INTO _left USING _rows;
+  WHILE _left <> '{}' LOOP
+    _failed := '{}';
+    FOREACH _i IN ARRAY _left LOOP
+      _tries := _tries - 1;
+      BEGIN
+        _reached := "switchbackfn_leave_requests".update_columns(_name, _table, _same_row, _assignments, ARRAY[_rows[_i]], ARRAY[_columns[_i]]) AND _reached;
+      EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+        _failed := array_prepend(_i, _failed);
+        IF cardinality(_failed) = cardinality(_left) OR _tries < 0 THEN
+          RAISE;
+        END IF;
+      END;
+    END LOOP;
+    _left := _failed;
+  END LOOP;
+  RETURN _reached;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.update_of(_table text, _list text, _same_row text, _rows text) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT format('UPDATE %s t SET %s FROM %s r WHERE %s', _table, _list, _rows, _same_row)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.vacate(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _half integer := cardinality(_keys) / 2;
+  _context text;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".put(_keys, '{}', false);
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+  IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+    RAISE;
+  ELSIF _half > 0 THEN
+    PERFORM "switchbackfn_leave_requests".vacate(_keys[:_half]), "switchbackfn_leave_requests".vacate(_keys[_half + 1:]);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.versions_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.item[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN ARRAY(SELECT ROW(ROW(k1, k2), epoch, counter, NULL, 0, false)::"switchbackfn_leave_requests".item FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t.* FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) k WHERE (0 * 1 + 0 / 1)::integer = _link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.versions_of(_link integer, _epoch bigint, _keys text, _living boolean) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  SELECT count(*), NULL, array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO _parcel
+  FROM unnest(_keys::"switchbackfn_leave_requests".key[]) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+  WHERE NOT _living OR "switchbackfn_leave_requests".has_record(ROW(k."k1", k."k2"));
+  RETURN _parcel;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.warm_courier(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  PERFORM "switchbackfn_leave_requests".unpack("switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".clear(_link, NULL, '{}', '{}', '{}');
+  PERFORM "switchbackfn_leave_requests".store_newer(_link, "switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".put('{}', '{}', false), "switchbackfn_leave_requests".set_versions('{}');
+  PERFORM "switchbackfn_leave_requests".take(_link, 1, '{}'), "switchbackfn_leave_requests".clear_own(_link, '{}', '{}', '{}');
+  PERFORM "switchbackfn_leave_requests".land_own(_link, -1, 0, NULL, NULL, "switchbackfn_leave_requests".amendment()::text, NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.warm_traffic(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_between(NULL, NULL, 1);
+  _records "switchbackfn_leave_requests".record[] := "switchbackfn_leave_requests".load_old(_keys);
+  _parts text[] := "switchbackfn_leave_requests".parts_of(_keys[1]);
+BEGIN
+  IF (_records[1])."employee_id" IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".read(_parts, '{-1}');
+    PERFORM "switchbackfn_leave_requests".write('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', false, 100);
+    PERFORM "switchbackfn_leave_requests".requested(_keys[1], _records[1], '{}'), "switchbackfn_leave_requests".require_kept(_keys, _records, _records);
+  END IF;
+  PERFORM "switchbackfn_leave_requests".store_old('{}', '{}'), "switchbackfn_leave_requests".post('{}', false);
+  -- Any of these sessions may be the one that opens the store, while the other store is closed.
+  IF NOT false THEN
+    PERFORM "switchbackfn_leave_requests".is_verified(_link), "switchbackfn_leave_requests".holds_every_record(_link), "switchbackfn_leave_requests".has_written_own_tables();
+  END IF;
+  -- Last, because these bring their own lock_timeout.
+  IF (_records[1])."employee_id" IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".read_one(_parts, -1, 0), "switchbackfn_leave_requests".write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.warn_of_reach(_schema text, _xid xid8) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+  RAISE WARNING USING ERRCODE = 'SB202', MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _entry record;
+  _done bigint[] := '{}';
+  _tied bigint[];
+  _unit "switchbackfn_leave_requests".key[];
+  _bytes bigint := 0;
+BEGIN
+  _keys := '{}';
+  _taken := cardinality(_wanted);
+  FOR _entry IN
+    SELECT min(k.ordinality) AS place, e.xid FROM unnest(_wanted) WITH ORDINALITY k,
+      LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) e
+    WHERE e.xid <> 0 GROUP BY e.xid ORDER BY 1, 2
+  LOOP
+    CONTINUE WHEN _entry.xid = ANY (_done);
+    IF _bytes > 2097152 OR cardinality(_keys) >= 1000 THEN
+      -- The first record goes in any case, or one that very many have written would never go.
+      _taken := greatest(_entry.place - 1, 1);
+      EXIT;
+    END IF;
+    _tied := ARRAY[_entry.xid];
+    _unit := CASE WHEN NOT "switchbackfn_leave_requests".is_bulk(_entry.xid) THEN "switchbackfn_leave_requests".posted_by(_link, _tied) END;
+    IF (CASE WHEN _unit IS NOT NULL THEN "switchbackfn_leave_requests".is_portable(_unit) END) THEN
+      _tied := "switchbackfn_leave_requests".tied_to(_link, _entry.xid);
+      IF cardinality(_tied) > 1 THEN
+        IF "switchbackfn_leave_requests".is_portable("switchbackfn_leave_requests".posted_by(_link, _tied)) THEN
+          _unit := "switchbackfn_leave_requests".posted_by(_link, _tied);
+        ELSE
+          _tied := ARRAY[_entry.xid];
+        END IF;
+      END IF;
+      _keys := _keys || _unit;
+      _bytes := _bytes + "switchbackfn_leave_requests".bytes_of(_unit, 2097152);
+    END IF;
+    _done := _done || _tied;
+  END LOOP;
+  _keys := ARRAY(SELECT unnest(_wanted[:_taken]) UNION SELECT unnest(_keys));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.with_added(_link integer, _keys switchbackfn_leave_requests.key[], _unfit text) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _added "switchbackfn_leave_requests".addition[];
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) OR EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns) THEN
+    _added := ARRAY(
+      SELECT ROW(key, jsonb_agg(rows))::"switchbackfn_leave_requests".addition FROM (
+        SELECT * FROM "switchbackfn_leave_requests".added_rows(_keys)
+        UNION ALL
+        SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, jsonb_array_elements(a.rows) || '{"returned": true}'
+        FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) a
+        WHERE a.counter = (SELECT counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+           OR a.amendment = "switchbackfn_leave_requests".amendment() AND (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)) found
+      GROUP BY key);
+  END IF;
+  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.with_hstore_texts(_fields jsonb, _names text[]) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN _fields || (SELECT coalesce(jsonb_object_agg(key, "switchbackfn_leave_requests".hstore_text(value)), '{}') FROM jsonb_each(_fields) WHERE key = ANY (_names));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.with_offsets(_value jsonb, _type oid) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _of pg_type := (SELECT t FROM pg_type t WHERE oid = _type);
+BEGIN
+  IF _of.typtype = 'd' THEN
+    RETURN "switchbackfn_leave_requests".with_offsets(_value, _of.typbasetype);
+  ELSIF _of.typtype = 'c' AND jsonb_typeof(_value) = 'object' THEN
+    RETURN _value || (SELECT coalesce(jsonb_object_agg(key, "switchbackfn_leave_requests".with_offsets(value, atttypid)), '{}')
+                      FROM jsonb_each(_value) JOIN pg_attribute ON attrelid = _of.typrelid AND attname = key);
+  ELSIF _of.typcategory = 'A' AND jsonb_typeof(_value) = 'array' THEN
+    RETURN (SELECT coalesce(jsonb_agg("switchbackfn_leave_requests".with_offsets(
+                     value, CASE jsonb_typeof(value) WHEN 'array' THEN _type ELSE _of.typelem END) ORDER BY n), '[]')
+            FROM jsonb_array_elements(_value) WITH ORDINALITY e(value, n));
+  ELSIF _of.typcategory IN ('A', 'D', 'R') AND _type < 16384 AND jsonb_typeof(_value) = 'string' THEN
+    EXECUTE format('SELECT to_jsonb($1::%s::text)', format_type(_type, -1)) INTO _value USING _value #>> '{}';
+  END IF;
+  RETURN _value;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RETURNS bigint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
+    LANGUAGE plpgsql IMMUTABLE ROWS 20
+    AS $_$
+DECLARE
+  _name text := $re$(?:((?:"[^"]+")+|[[:alpha:]_][[:alnum:]_$]*)\s*\.\s*)?((?:"[^"]+")+|[[:alpha:]_][[:alnum:]_$]*)(\s*\()?$re$;
+  _bare text := "switchbackfn_leave_requests".without_prose(_sql);
+BEGIN
+  RETURN QUERY
+    SELECT DISTINCT found.sort, (parse_ident(m[1]))[1]::name, (parse_ident(m[2]))[1]::name FROM (
+      SELECT CASE WHEN m[3] IS NULL THEN 'type' ELSE 'function' END, m FROM regexp_matches(_bare, _name, 'g') m
+      UNION ALL
+      SELECT 'table', m FROM regexp_matches(substring(_bare FROM '(?i)\m(?:from|table|update|insert|merge)\M.*'),
+        '(?:(?:\m(?:from|join|table|only|update|(?:insert|merge)\s+into|using)\M[\s(]*)+|,\s*)' || _name, 'gi') m
+      UNION ALL
+      SELECT 'table', m FROM regexp_matches(_sql, '\m(?:nextval|currval|setval)\s*\(\s*''' || _name, 'gi') m) found(sort, m)
+    UNION
+    SELECT 'operator', NULL::name, m[1]::name FROM regexp_matches(_bare, '[-+*/<>=~!@#%^&|`?]+', 'g') m;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.write(_kinds text[], _parts text[], _epochs bigint[], _bodies text[], _if_match text[], _if_none_match text[], _atomic boolean, _row_wait_ms integer) RETURNS SETOF switchbackfn_leave_requests.result
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _all "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
+  _fences bigint[];
+  _asked "switchbackfn_leave_requests".operation[];
+  _operations "switchbackfn_leave_requests".operation[];
+  _refused "switchbackfn_leave_requests".result[];
+  _applied "switchbackfn_leave_requests".result[];
+  _unfinished "switchbackfn_leave_requests".result[];
+  _deferred text;
+  _keys "switchbackfn_leave_requests".key[];
+  _given "switchbackfn_leave_requests".record[];
+  _records "switchbackfn_leave_requests".record[];
+  _shared_only "switchbackfn_leave_requests".key[];
+  _bypass text;
+  _bumped bigint;
+  _mark bigint;
+  _ignored text;
+BEGIN
+  _ignored := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored := pg_advisory_xact_lock_shared(1398227456, 1038803020);
+  _fences := "switchbackfn_leave_requests".epochs();
+  _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
+  _mark := (SELECT 0 FROM unnest(_all[:1]) k JOIN "switchbackmv_leave_requests".fences ON slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone);
+  _ignored := set_config('switchback.wrapped_1038803020', 'all', true);
+  IF _mark IS NOT NULL THEN
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, 0::bigint, NULL::text, NULL::text[])::"switchbackfn_leave_requests".result;
+    -- A group that is one round needs no steps. In any other, a later write must not excuse an earlier one.
+    IF NOT false THEN
+      _ignored := set_config('switchback.writer_1038803020', CASE
+        WHEN NOT _atomic AND -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
+        THEN 'group' ELSE 'routed' END, true);
+    END IF;
+  END IF;
+
+  SELECT array_agg(ROW(k."k1", k."k2", n, round, kind, epoch, k.epoch IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority), body::jsonb,
+                       string_to_array(if_match, ','), string_to_array(if_none_match, ','))::"switchbackfn_leave_requests".operation ORDER BY k1, k2),
+         CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".deferred_triggers() END
+  INTO _asked, _deferred
+  FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
+        FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
+          AS o(k1, k2, kind, epoch, body, if_match, if_none_match, n)) k;
+
+  -- In the order of their keys, so that two calls do not deadlock.
+  PERFORM count(*) FROM unnest(_asked) k,
+    LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+
+  FOR _operations IN SELECT array_agg(o ORDER BY k1, k2) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
+    SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::"switchbackfn_leave_requests".result) FILTER (WHERE NOT applies),
+           array_agg(ROW(n, outcome, epoch, counter + 1, NULL, NULL)::"switchbackfn_leave_requests".result) FILTER (WHERE applies),
+           array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key) FILTER (WHERE applies),
+           array_agg(CASE WHEN kind <> 'DELETE' THEN "switchbackfn_leave_requests".requested(
+             ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, CASE WHEN kind = 'PATCH' THEN (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) END, body) END) FILTER (WHERE applies)
+    INTO _refused, _applied, _keys, _given
+    FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
+          FROM (SELECT k.*, greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) AS counter,
+                       CASE WHEN k.stale THEN 'STALE' ELSE -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
+CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
+     WHEN NOT (s.shown AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN s.present AND k.if_none_match && s.tags THEN 'PRECONDITION_FAILED'
+     WHEN k.kind = 'DELETE' THEN 'DELETED'
+     WHEN s.shown THEN 'UPDATED'
+     ELSE 'CREATED' END END AS outcome
+                FROM unnest(_operations) k
+                LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true,
+                LATERAL (SELECT (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL AS present OFFSET 0) root,
+                LATERAL (SELECT root.present, root.present AND true AS shown, ARRAY['*', CASE WHEN array_remove(k.if_match || k.if_none_match, '*') <> '{}' AND "switchbackfn_leave_requests".tags_stand()
+                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
+                OFFSET 0) decided) k;
+
+    IF _refused IS NOT NULL THEN
+      IF current_setting('synchronous_standby_names') <> '' THEN
+        _ignored := "switchbackfn_leave_requests".require_confirmed(ARRAY(SELECT _all[n] FROM unnest(_refused) WHERE _atomic OR outcome = 'PRECONDITION_FAILED'));
+      END IF;
+      IF _atomic THEN
+        RAISE SQLSTATE 'SB412' USING MESSAGE = (_refused[1]).outcome, DETAIL = concat_ws(' ', (_refused[1]).n, _mark);
+      END IF;
+      -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
+      PERFORM FROM unnest(_refused) r JOIN unnest(_operations) k USING (n),
+        LATERAL (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND r.outcome = 'NOT_FOUND' FOR KEY SHARE) held;
+      RETURN QUERY SELECT * FROM unnest(_refused);
+    END IF;
+    CONTINUE WHEN _applied IS NULL;
+
+    -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since the
+    -- look above. Every writer raises the counter, so this compare-and-set notices.
+    INSERT INTO "switchback_leave_requests".versions AS v
+    SELECT k1, k2, epoch, counter, 0 FROM unnest(_keys, _applied)
+    ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, mirrored = excluded.mirrored
+
+    WHERE greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) = excluded.counter - 1;
+    GET DIAGNOSTICS _bumped = ROW_COUNT;
+    IF _bumped <> cardinality(_keys) THEN
+      RAISE serialization_failure USING MESSAGE = 'another writer came first';
+    END IF;
+
+    _ignored := "switchbackfn_leave_requests".store_old(_keys, _given);
+    IF _deferred IS NOT NULL AND NOT _atomic THEN
+      _ignored := "switchbackfn_leave_requests".fire_deferred(_deferred);
+    END IF;
+
+    _records := "switchbackfn_leave_requests".load_old(_keys);
+    _ignored := "switchbackfn_leave_requests".require_kept(_keys, _given, _records);
+    _ignored := "switchbackfn_leave_requests".post(_keys, _atomic);
+
+    -- The version is read again because a user's trigger that writes the record raises it too.
+    _applied := ARRAY(
+      SELECT ROW((a).n, (a).outcome, greatest(v.epoch, 0), v.counter, to_json(r)::text, NULL)::"switchbackfn_leave_requests".result
+      FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
+           LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v);
+    IF _deferred IS NOT NULL AND _atomic THEN
+      _unfinished := array_append(_unfinished, _applied[1]);
+    ELSE
+      RETURN QUERY SELECT * FROM unnest(_applied);
+    END IF;
+    -- The commit checks the last round.
+    IF NOT _atomic AND (_operations[1]).round < (SELECT max(round) FROM unnest(_asked)) THEN
+      _ignored := "switchbackfn_leave_requests".require_deferred_rules();
+    END IF;
+  END LOOP;
+
+  -- A batch's deferred triggers see all of it. The last result for each key is the record as it then is.
+  IF _unfinished IS NOT NULL THEN
+    _ignored := "switchbackfn_leave_requests".fire_deferred(_deferred);
+    RETURN QUERY
+      SELECT u.n, u.outcome, greatest(v.epoch, u.epoch), coalesce(v.counter, u.counter), coalesce(v.record, u.record), NULL::text[]
+      FROM unnest(_unfinished) u
+      LEFT JOIN (SELECT k1, k2, max(n) AS n FROM unnest(_asked) GROUP BY k1, k2) k USING (n)
+      LEFT JOIN LATERAL (SELECT epoch, counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+  END IF;
+
+  -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
+  _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), false) END,
+-- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.write_one(_kind text, _parts text[], _epoch bigint, _sent text, _if_match text[], _if_none_match text[], _row_wait_ms integer, _allowed_bytes bigint) RETURNS switchbackfn_leave_requests.answer
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+  k "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".one_key_of(_parts);
+  _body jsonb := _sent::jsonb;
+  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227456, 1038803020),
+                          set_config('lock_timeout', _row_wait_ms::text, true));
+  _answer "switchbackfn_leave_requests".answer;
+  _fence bigint;
+  _quiet boolean;
+  _given "switchbackfn_leave_requests".record;
+  _current ALIAS FOR _given;
+  _record ALIAS FOR _given;
+  _after "switchbackfn_leave_requests".record;
+  _stored boolean;
+  _shared_only "switchbackfn_leave_requests".key[];
+  _bypass text;
+  _found record;
+BEGIN
+  SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)) INTO _fence, _answer.mark, _quiet FROM (-- For one_record.sql.
+SELECT CASE WHEN f.authority AND boot = (SELECT token FROM "switchbackfn_leave_requests".running) THEN f.epoch END AS epoch,
+       CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
+       NULL::boolean AS misfits_refused
+FROM "switchbackmv_leave_requests".fences f, "switchback_leave_requests".state WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND generation = 1) f;
+  IF _epoch IS DISTINCT FROM _fence THEN
+    _ignored := "switchbackfn_leave_requests".epochs();
+    _answer.outcome := 'STALE';
+    RETURN _answer;
+  END IF;
+  _ignored := concat(set_config('switchback.wrapped_1038803020', 'all', true), CASE WHEN NOT false THEN set_config('switchback.writer_1038803020', 'routed', true) END);
+
+  -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
+  IF NOT (true AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
+    IF _quiet AND _kind = 'PATCH' AND _if_match IS NULL AND _if_none_match IS NULL THEN
+      SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _given FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+    END IF;
+    IF _given."employee_id" IS NULL THEN
+    _answer := "switchbackfn_leave_requests".decide(_answer, k, _kind, _if_match, _if_none_match);
+      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+        RETURN _answer;
+      END IF;
+
+      IF _kind = 'PATCH' THEN
+        _given := (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2);
+      END IF;
+    END IF;
+  END IF;
+  IF _kind <> 'DELETE' THEN
+-- From _current and _body to _record, which may be another name for _current.
+DECLARE
+  _implied jsonb;
+  _elements jsonb;
+  _is_put boolean := _current."employee_id" IS NULL;
+  _held "switchbackfn_leave_requests".record;
+  _unchanged text[] := '{}';
+BEGIN
+  IF _body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] <> '{}' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
+      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[]) name));
+  END IF;
+  IF _is_put THEN
+    IF NOT _body ?& ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] THEN
+      _implied := jsonb_build_object('employee_id', k.k1, 'id', k.k2);
+    IF NOT _body ? 'status' THEN
+      _implied := _implied || jsonb_build_object('status', ('requested'::text)::text);
+    END IF;
+    IF NOT _body ? 'note' THEN
+      _implied := _implied || jsonb_build_object('note', (''::text)::text);
+    END IF;
+    IF NOT _body ? 'revision' THEN
+      _implied := _implied || jsonb_build_object('revision', (1)::integer);
+    END IF;
+      _body := _implied || _body;
+    END IF;
+  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _body := (SELECT jsonb_object_agg(key, "switchbackfn_leave_requests".merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
+
+                END, value)) FROM jsonb_each(_body));
+  END IF;
+
+  IF NOT _is_put AND jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _current := jsonb_populate_record(_current, "switchbackfn_leave_requests".nulls_for_objects(_body));
+  END IF;
+  _record := jsonb_populate_record(_current, _body);
+
+  IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+  END IF;
+END;
+  END IF;
+-- Where only the root row is to be written, these take the place of store_old. _stored is null until the row has been written, and false if it
+-- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
+  IF _quiet AND _kind <> 'DELETE' AND _answer.outcome IS DISTINCT FROM 'CREATED' THEN
+
+-- Only an agent's own call comes here, so no storing is under way around it.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = _given."reason", "status" = _given."status", "note" = _given."note", "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
+    RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
+    _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END));
+    IF FOUND THEN
+      _answer.outcome := 'UPDATED';
+    ELSIF _answer.counter IS NULL THEN
+    _answer := "switchbackfn_leave_requests".decide(_answer, k, _kind, _if_match, _if_none_match);
+    END IF;
+  END IF;
+
+  -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since it was looked at.
+  -- Every writer raises the counter, so this compare-and-set notices.
+  INSERT INTO "switchback_leave_requests".versions AS v VALUES (k."k1", k."k2", _fence, coalesce(_answer.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) + 1, 0)
+  ON CONFLICT (k1, k2) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = 0
+
+  WHERE _answer.counter IS NULL OR greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) = _answer.counter
+  RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
+  IF NOT FOUND THEN
+    RAISE serialization_failure USING MESSAGE = 'another writer came first';
+  END IF;
+
+  IF _stored IS NOT TRUE THEN
+    
+
+    IF _quiet AND _answer.outcome <> 'UPDATED' THEN
+-- Only an agent's own call comes here, so no storing is under way around it.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+      IF _kind = 'DELETE' THEN
+        DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]);
+        _stored := false;
+      ELSE
+        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 AS t ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (_given."employee_id", _given."id", _given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision") RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
+        _stored := FOUND AND _stored;
+      END IF;
+    _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END));
+    END IF;
+    IF _stored IS NULL THEN
+      _ignored := "switchbackfn_leave_requests".store_old_one(k, _given);
+    END IF;
+    IF _stored IS NOT TRUE THEN
+      PERFORM "switchbackfn_leave_requests".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+    END IF;
+
+    IF _stored IS NOT TRUE THEN
+      _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+      -- The version is read again because a user's trigger that writes the record raises it too.
+      SELECT epoch, counter, (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS record INTO _found FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND true;
+      _answer.epoch := _found.epoch;
+      _answer.counter := _found.counter;
+      _after := _found.record;
+      _ignored := "switchbackfn_leave_requests".require_kept(ARRAY[k], ARRAY[_given], ARRAY[_after]);
+    END IF;
+  END IF;
+  -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
+  IF _answer.mark IS NOT NULL THEN
+    DECLARE
+      _link integer := ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer / 16;
+      _apart boolean;
+    BEGIN
+      -- What the user's deferred triggers write is part of this transaction too.
+      IF _stored IS NOT TRUE THEN
+        _ignored := CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END;
+        SET CONSTRAINTS ALL IMMEDIATE;
+        _ignored := CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
+        _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17]]
+     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
+      END IF;
+      IF false THEN
+        IF current_setting('switchback.captured', true) = 'on' THEN
+          _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
+        END IF;
+        INSERT INTO "switchbackmv_leave_requests".outbox VALUES (_link, k."k1", k."k2", _answer.epoch, _answer.counter, 0)
+        RETURNING NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t
+          WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid <> 0) INTO _apart;
+        IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+          _answer.parcel := "switchbackfn_leave_requests".pack_own(k, _after, true AND _stored);
+        END IF;
+      ELSIF current_setting('switchback.held_1038803020', true) <> ''
+        AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+        _ignored := concat(set_config('switchback.lone_1038803020', k::text, true), set_config('switchback.written_link_1038803020', _link::text, true));
+      ELSE
+        _ignored := "switchbackfn_leave_requests".post(ARRAY[k], true);
+      END IF;
+    END;
+  END IF;
+
+  _answer.record := to_json(_after);
+  IF octet_length(_answer.record) > _allowed_bytes THEN
+    RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
+  END IF;
+
+  -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
+  _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+-- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+  IF _answer.epoch < 0 THEN
+    -- The other store must get the version as it is stored.
+    _answer.parcel := CASE WHEN _answer.parcel IS NOT NULL THEN _answer.parcel || _answer.epoch::text END;
+    _answer.epoch := 0;
+  END IF;
+  RETURN _answer;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.writer_name() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN ((SESSION_USER)::text || COALESCE(((' ('::text || NULLIF(regexp_replace(current_setting('application_name'::text), '\m[0-9a-f]*[0-9][0-9a-f]*\M'::text, '*'::text, 'g'::text), ''::text)) || ')'::text), ''::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.written_0() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _noted "switchbackfn_leave_requests".key[];
+  _batches refcursor;
+  _old_side boolean;
+  _side text;
+  _named boolean;
+  _alone boolean;
+  _wrote_much boolean;
+  _ignored text := "switchbackfn_leave_requests".note_writer();
+BEGIN
+
+  IF TG_OP = 'INSERT' THEN
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  ELSIF TG_OP = 'UPDATE' THEN
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  ELSE
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    IF _keys IS NULL THEN
+      OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
+SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
+FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
+    END IF;
+  END IF;
+  IF _batches IS NOT NULL THEN
+    _keys := coalesce("switchbackfn_leave_requests".next_batch(_batches), '{}');
+  END IF;
+
+  WHILE _keys <> '{}' LOOP
+
+  IF _keys <> '{}' THEN
+    _ignored := "switchbackfn_leave_requests".capture(_keys);
+    -- The sizes are as stored, and compression makes a value at most 255 times smaller.
+    IF false AND TG_OP <> 'DELETE' THEN
+      IF _wrote_much IS NULL THEN
+        _wrote_much := (SELECT CASE WHEN true THEN max(pg_column_size(t.*)) ELSE sum(pg_column_size(t.*)) END
+                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t) > 65536;
+      END IF;
+      IF _wrote_much OR NOT true THEN
+        _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
+      END IF;
+    END IF;
+    IF NOT false AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
+      DECLARE
+        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
+      BEGIN
+        IF TG_OP = 'UPDATE' THEN
+          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t);
+        END IF;
+        _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
+                                      "switchbackfn_leave_requests".this_statement(_batches));
+      END;
+    END IF;
+  END IF;
+    _keys := "switchbackfn_leave_requests".next_batch(_batches);
+  END LOOP;
+
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.written_since(_before switchbackfn_leave_requests.tie[]) RETURNS TABLE(label text, acts_on_delete boolean, parent_gained boolean, parent_lost boolean, child_gained boolean, child_changed boolean)
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF _before <> '{}' THEN
+    RETURN QUERY
+      SELECT b.label, b.acts_on_delete, (a.parent).inserted <> (b.parent).inserted, (a.parent).deleted <> (b.parent).deleted,
+             (a.child).inserted <> (b.child).inserted, ((a.child).updated, (a.child).deleted) <> ((b.child).updated, (b.child).deleted)
+      FROM unnest(_before) b JOIN unnest("switchbackfn_leave_requests".ties()) a USING (id);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.await_carried(_xid bigint) RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".await_carried(_xid);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.await_standbys() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM pg_logical_emit_message(true, 'switchback', '');
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.before_commit() RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _writer text := pg_current_xact_id_if_assigned();
+BEGIN
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables) FROM "switchback_leave_requests".state;
+  END IF;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    PERFORM pg_logical_emit_message(true, 'switchback', '');
+    -- Only a warning tells that the wait was cancelled.
+    PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
+  END IF;
+  RETURN _writer;
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.begin_step(unused text, placement text) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN "switchbacksql_leave_requests".begin_transaction(placement);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.begin_transaction(placement text) RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _here boolean;
+BEGIN
+  -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), set_config('switchback.wrapper', 'on', true);
+  -- An assignment, because it needs no executor.
+  _here := "switchback_leave_requests".require_shard((0)::integer);
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    -- It may read a commit that the standbys lack. This has its own commit wait for them, though it only reads.
+    IF (CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".unconfirmed) THEN "switchbackfn_leave_requests".is_unconfirmed(NULL) END) THEN
+      PERFORM pg_logical_emit_message(true, 'switchback', '');
+    END IF;
+  END IF;
+  RETURN "switchbackfn_leave_requests".begin_sql(placement);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.doubt(transaction_id bigint) RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".note_unconfirmed(NULL, transaction_id::text::xid8::xid);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.enter(store text, shard integer, OUT admission text, OUT type_names text) RETURNS record
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $_$
+DECLARE
+  _gate text := (SELECT min(gate) FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g);
+BEGIN
+  PERFORM "switchback_leave_requests".require_shard(shard, store);
+  -- pg_dump forbids views in its session. This call is a transaction of its own.
+  PERFORM set_config(name, '', true) FROM (VALUES ('restrict_nonsystem_relation_kind')) v(name) WHERE current_setting(name, true) <> '';
+  IF pg_is_in_recovery() THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
+  END IF;
+  admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
+    'gate', _gate || '.gate',
+    'checks_every_commit', current_setting('synchronous_standby_names') <> ''
+                           OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
+  -- Names go as hex, since the session may have any encoding.
+  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
+  INTO type_names
+  FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
+  WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
+    AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
+                    WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
+END $_$;
+
+CREATE FUNCTION switchbacksql_leave_requests.may_commit(_gaps bigint) RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".has_written() THEN
+    RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
+  END IF;
+  PERFORM "switchbackfn_leave_requests".require_current(_gaps);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.seal(_gaps bigint, _pass text, OUT link text, OUT run text, OUT xid text, OUT stamps text, OUT prepare_as text, OUT parcel bytea) RETURNS record
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    RETURN;
+  END IF;
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".pass WHERE pass = _pass) AND "switchbackfn_leave_requests".has_written() THEN
+    RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
+  END IF;
+  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.unseal() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".unseal();
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.unsettled(links integer[]) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET enable_seqscan TO 'off'
+    SET jit TO 'off'
+    SET plan_cache_mode TO 'force_generic_plan'
+    AS $$
+BEGIN
+  RETURN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links);
+END $$;
+
+CREATE AGGREGATE switchbacksql_leave_requests.begin(text) (
+    SFUNC = switchbacksql_leave_requests.begin_step,
+    STYPE = text
+);
+
+CREATE TABLE public.leave_requests (
+    employee_id bigint NOT NULL,
+    id bigint NOT NULL,
+    first_day date NOT NULL,
+    days integer NOT NULL,
+    reason text NOT NULL,
+    status text DEFAULT 'requested'::text NOT NULL,
+    note text DEFAULT ''::text NOT NULL,
+    revision integer DEFAULT 1 NOT NULL,
+    CONSTRAINT leave_requests_days_check CHECK ((days > 0)),
+    CONSTRAINT leave_requests_status_check CHECK ((status = ANY (ARRAY['requested'::text, 'approved'::text, 'declined'::text])))
+);
+
+ALTER TABLE public.leave_requests ALTER COLUMN id ADD GENERATED BY DEFAULT AS IDENTITY (
+    SEQUENCE NAME public.leave_requests_id_seq
+    START WITH 1000000001
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1
+);
+
+CREATE TABLE switchback_leave_requests.arrivals (
+    partition regclass NOT NULL,
+    seen_with text NOT NULL,
+    seen_at timestamp with time zone NOT NULL,
+    pending boolean NOT NULL,
+    carried_to text[]
+);
+
+CREATE UNLOGGED TABLE switchback_leave_requests.boot (
+    only_row boolean DEFAULT true NOT NULL,
+    token text DEFAULT (gen_random_uuid())::text NOT NULL,
+    started_at timestamp with time zone DEFAULT pg_postmaster_start_time() NOT NULL,
+    admitted boolean DEFAULT false NOT NULL,
+    CONSTRAINT boot_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchback_leave_requests.columns (
+    relation text NOT NULL,
+    name text NOT NULL,
+    place text,
+    altered_by text,
+    files text,
+    home oid,
+    definition text,
+    lazy boolean
+);
+
+CREATE TABLE switchback_leave_requests.differences (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    label text NOT NULL,
+    kind text NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.direct_writers (
+    who text NOT NULL,
+    day date NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.fences (
+    slice integer NOT NULL,
+    epoch bigint NOT NULL,
+    authority bigint NOT NULL,
+    open boolean DEFAULT false NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.forms (
+    kind text NOT NULL,
+    id oid NOT NULL,
+    form text[] NOT NULL,
+    home oid
+);
+
+CREATE TABLE switchback_leave_requests.least_epoch (
+    only_row boolean DEFAULT true NOT NULL,
+    epoch bigint NOT NULL,
+    CONSTRAINT least_epoch_only_row_check CHECK (only_row)
+);
+
+CREATE SEQUENCE switchback_leave_requests.looks
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchback_leave_requests.mirror (
+    layout bigint NOT NULL,
+    total_records bigint DEFAULT 0 NOT NULL,
+    attached boolean DEFAULT false NOT NULL,
+    built boolean DEFAULT false NOT NULL,
+    round bigint DEFAULT 0 NOT NULL,
+    repair text,
+    round_fingerprint text,
+    verified_round bigint DEFAULT 0 NOT NULL,
+    verdict_fingerprint text
+);
+
+CREATE TABLE switchback_leave_requests.misfits (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    label text NOT NULL,
+    reason text NOT NULL,
+    detail text NOT NULL,
+    record json
+);
+
+CREATE SEQUENCE switchback_leave_requests.old_layout_written_at
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchback_leave_requests.overhauls (
+    id text DEFAULT (gen_random_uuid())::text NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.partition_marks (
+    copy oid NOT NULL,
+    relation text NOT NULL,
+    mark text NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.probe (
+    only_row boolean DEFAULT true NOT NULL,
+    at timestamp with time zone
+);
+
+CREATE TABLE switchback_leave_requests.ranges (
+    id integer NOT NULL,
+    after text[],
+    upto text[],
+    copied_to text[],
+    copied boolean NOT NULL,
+    copied_records bigint DEFAULT 0 NOT NULL,
+    verified_to text[],
+    verified boolean DEFAULT false NOT NULL,
+    verified_records bigint DEFAULT 0 NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.repairs (
+    id bigint NOT NULL,
+    at timestamp with time zone DEFAULT now() NOT NULL,
+    label text NOT NULL,
+    rows jsonb NOT NULL
+);
+
+ALTER TABLE switchback_leave_requests.repairs ALTER COLUMN id ADD GENERATED ALWAYS AS IDENTITY (
+    SEQUENCE NAME switchback_leave_requests.repairs_id_seq
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1
+);
+
+CREATE TABLE switchback_leave_requests.state (
+    only_row boolean DEFAULT true NOT NULL,
+    format integer NOT NULL,
+    epoch bigint DEFAULT 0 NOT NULL,
+    layout bigint NOT NULL,
+    generation bigint DEFAULT 0 NOT NULL,
+    tables text[] DEFAULT '{}'::text[] NOT NULL,
+    shape text,
+    triggers integer DEFAULT 0 NOT NULL,
+    fields jsonb DEFAULT '[]'::jsonb NOT NULL,
+    expansion jsonb,
+    CONSTRAINT state_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchback_leave_requests.trigger_marks (
+    relation text NOT NULL,
+    mark text,
+    bypassed boolean NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.unconfirmed (
+    id text DEFAULT (gen_random_uuid())::text NOT NULL,
+    parts text[],
+    since xid
+);
+
+CREATE TABLE switchback_leave_requests.unfenced (
+    parts text[] NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    existed boolean,
+    run timestamp with time zone
+);
+
+CREATE TABLE switchback_leave_requests.versions (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    mirrored bigint NOT NULL
+)
+WITH (fillfactor='90');
+
+CREATE VIEW switchbackfn_leave_requests.added_columns AS
+ SELECT t.relation,
+    t.key,
+    t.identity,
+    ((a.attname)::text COLLATE "default") AS name
+   FROM ( VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text, 'first_day'::text, 'days'::text, 'reason'::text, 'status'::text, 'note'::text, 'revision'::text])) t(relation, key, identity, known),
+    LATERAL ( SELECT pg_attribute.attname
+           FROM pg_attribute
+          WHERE ((pg_attribute.attrelid = (to_regclass(t.relation))::oid) AND (pg_attribute.attnum > 0) AND (NOT pg_attribute.attisdropped) AND (pg_attribute.attgenerated = ''::"char") AND (pg_attribute.attname <> ALL (t.known)))
+         OFFSET 0) a;
+
+CREATE TABLE switchbackfn_leave_requests.agreed OF switchbackfn_leave_requests.fact;
+
+ALTER TABLE ONLY switchbackfn_leave_requests.agreed REPLICA IDENTITY FULL;
+
+CREATE VIEW switchbackfn_leave_requests.redefined AS
+ WITH present AS MATERIALIZED (
+         SELECT facts.holder,
+            facts.kind,
+            facts.name,
+            facts.definition,
+            facts.make,
+            facts.unmake,
+            facts.mark,
+            facts.purpose,
+            facts.root,
+            facts.place
+           FROM switchbackfn_leave_requests.facts() facts(holder, kind, name, definition, make, unmake, mark, purpose, root, place)
+          WHERE (facts.definition IS NOT NULL)
+        ), changed AS (
+         SELECT holder,
+            kind,
+            name,
+            COALESCE(p.root, a.root) AS root,
+            a.definition AS was,
+            p.definition AS now,
+                CASE
+                    WHEN (p.definition IS NULL) THEN a.unmake
+                    ELSE p.make
+                END AS make,
+            COALESCE(a.unmake, p.unmake) AS unmake,
+                CASE
+                    WHEN (a.definition IS NULL) THEN (NOT (holder IN ( SELECT agreed.holder
+                       FROM switchbackfn_leave_requests.agreed)))
+                    ELSE (NOT (holder IN ( SELECT present.holder
+                       FROM present)))
+                END AS with_holder
+           FROM (switchbackfn_leave_requests.agreed a
+             FULL JOIN present p USING (holder, kind, name))
+          WHERE ((a.definition IS DISTINCT FROM p.definition) OR (a.place <> p.place))
+        )
+ SELECT changed.holder,
+    changed.kind,
+    changed.name,
+    changed.root,
+    changed.was,
+    changed.now,
+    changed.make,
+    changed.unmake,
+    changed.with_holder,
+    (((changed.kind = ANY (ARRAY['column'::text, 'blind spots'::text])) OR ((NOT changed.with_holder) AND
+        CASE
+            WHEN (changed.kind = 'guard on'::text) THEN (changed.now IS NULL)
+            ELSE (false OR (changed.was IS NOT NULL) OR ((changed.kind <> ALL (ARRAY['constraint'::text, 'index'::text])) AND (NOT ((changed.kind = 'option of'::text) AND (changed.now ~~ 'SET (%'::text)))))
+        END)) IS TRUE) AS unsettled
+   FROM changed;
+
+CREATE VIEW switchbackfn_leave_requests.added_rules AS
+ SELECT redefined.holder AS relation,
+    redefined.kind,
+    redefined.name
+   FROM switchbackfn_leave_requests.redefined
+  WHERE ((redefined.was IS NULL) AND (redefined.kind = ANY (ARRAY['constraint'::text, 'index'::text, 'NOT NULL on'::text])) AND (redefined.holder = ANY (ARRAY[]::text[])));
+
+CREATE VIEW switchbackfn_leave_requests.altered_columns AS
+ WITH RECURSIVE tree(relation, id) AS (
+         SELECT name.name,
+            (to_regclass(name.name))::oid AS to_regclass
+           FROM unnest(ARRAY[]::text[]) name(name)
+        UNION ALL
+         SELECT tree.relation,
+            pg_inherits.inhrelid
+           FROM (tree
+             JOIN pg_inherits ON ((pg_inherits.inhparent = tree.id)))
+        ), now AS (
+         SELECT t.relation,
+            ((a.attname)::text COLLATE "default") AS name,
+            concat_ws(' '::text, a.attrelid, a.attnum) AS place,
+            (a.xmin)::text AS altered_by,
+            t.files,
+            ((('"switchback_leave_requests"'::text || '.columns'::text))::regclass)::oid AS home,
+            concat_ws(' '::text, a.atttypid, a.atttypmod, a.attcollation, ( SELECT pg_attrdef.oid
+                   FROM pg_attrdef
+                  WHERE ((pg_attrdef.adrelid = a.attrelid) AND (pg_attrdef.adnum = a.attnum)))) AS definition,
+            (a.atthasmissing AND a.atthasdef) AS lazy
+           FROM (( SELECT tree.relation,
+                    (sum(( SELECT (pg_class.relfilenode)::bigint AS relfilenode
+                           FROM pg_class
+                          WHERE (pg_class.oid = tree.id))))::text AS files
+                   FROM tree
+                  GROUP BY tree.relation) t
+             JOIN pg_attribute a ON (((a.attrelid = (to_regclass(t.relation))::oid) AND (a.attnum > 0) AND (NOT a.attisdropped))))
+        )
+ SELECT now.relation,
+    now.name,
+    now.place,
+    now.altered_by,
+    now.files,
+    now.home,
+    now.definition,
+    now.lazy,
+    (((was.home = now.home) AND ((was.place <> now.place) OR ((was.altered_by <> now.altered_by) AND (was.files <> now.files) AND (NOT (was.lazy AND (was.definition = now.definition)))))) IS TRUE) AS has_new_values
+   FROM (now
+     LEFT JOIN switchback_leave_requests.columns was USING (relation, name))
+  WHERE ((((((((was.relation IS DISTINCT FROM now.relation) OR (was.name IS DISTINCT FROM now.name)) OR (was.place IS DISTINCT FROM now.place)) OR (was.altered_by IS DISTINCT FROM now.altered_by)) OR (was.files IS DISTINCT FROM now.files)) OR (was.home IS DISTINCT FROM now.home)) OR (was.definition IS DISTINCT FROM now.definition)) OR (was.lazy IS DISTINCT FROM now.lazy));
+
+CREATE VIEW switchbackfn_leave_requests.altered_forms AS
+ WITH RECURSIVE tree(top, id, joined_by) AS (
+         SELECT (to_regclass(name.name))::oid AS to_regclass,
+            (to_regclass(name.name))::oid AS to_regclass,
+            NULL::text AS text
+           FROM unnest(ARRAY['public.leave_requests'::text]) name(name)
+        UNION ALL
+         SELECT tree.top,
+            i.inhrelid,
+            (i.xmin)::text AS xmin
+           FROM (tree
+             JOIN pg_inherits i ON (((i.inhparent = tree.id) AND false)))
+        ), used(id) AS (
+         SELECT pg_attribute.atttypid
+           FROM (tree
+             JOIN pg_attribute ON (((pg_attribute.attrelid = tree.id) AND (tree.id = tree.top) AND (pg_attribute.attnum > 0) AND (pg_attribute.atttypid >= (16384)::oid))))
+        UNION
+         SELECT i.inner_id
+           FROM used,
+            LATERAL ( SELECT pg_type.typbasetype,
+                    pg_type.typelem,
+                    pg_type.typrelid
+                   FROM pg_type
+                  WHERE (pg_type.oid = used.id)
+                 OFFSET 0) t,
+            LATERAL ( SELECT unnest((ARRAY[t.typbasetype, t.typelem] || ARRAY( SELECT pg_attribute.atttypid
+                           FROM pg_attribute
+                          WHERE ((pg_attribute.attrelid = t.typrelid) AND (pg_attribute.attnum > 0))))) AS unnest) i(inner_id)
+          WHERE (i.inner_id >= (16384)::oid)
+        ), now(kind, id, form) AS (
+         SELECT 'type'::text AS "?column?",
+            used.id,
+            (ARRAY( SELECT ((e.oid || ' '::text) || ((e.enumlabel)::text COLLATE "default"))
+                   FROM pg_enum e
+                  WHERE (e.enumtypid = used.id)
+                  ORDER BY e.enumsortorder) || ARRAY( SELECT string_agg(((pg_attribute.attnum || ' '::text) || ((pg_attribute.attname)::text COLLATE "default")), ','::text ORDER BY pg_attribute.attnum) AS string_agg
+                   FROM pg_attribute
+                  WHERE ((pg_attribute.attrelid = ( SELECT pg_type.typrelid
+                           FROM pg_type
+                          WHERE (pg_type.oid = used.id))) AND (pg_attribute.attnum > 0) AND (NOT pg_attribute.attisdropped))
+                 HAVING (count(*) > 0))) AS "?column?"
+           FROM used
+        UNION ALL
+         SELECT 'expressions'::text,
+            tree.id,
+            ARRAY( SELECT (d.oid)::text AS oid
+                   FROM (pg_attribute
+                     JOIN pg_attrdef d ON (((d.adrelid = pg_attribute.attrelid) AND (d.adnum = pg_attribute.attnum))))
+                  WHERE ((pg_attribute.attrelid = tree.id) AND (pg_attribute.attgenerated = 'v'::"char"))
+                  ORDER BY pg_attribute.attnum) AS "array"
+           FROM tree
+          WHERE (tree.id = tree.top)
+        UNION ALL
+         SELECT 'table'::text,
+            tree.id,
+            ARRAY[(tree.top)::text] AS "array"
+           FROM tree
+          WHERE ((tree.id = tree.top) AND false AND (( SELECT pg_class.relkind
+                   FROM pg_class
+                  WHERE (pg_class.oid = tree.id)) = 'p'::"char"))
+        UNION ALL
+         SELECT 'partition'::text,
+            tree.id,
+            ARRAY[(tree.top)::text, tree.joined_by] AS "array"
+           FROM tree
+          WHERE (tree.id <> tree.top)
+        )
+ SELECT kind,
+    id,
+    now.form,
+    (
+        CASE
+            WHEN (was.home <> ((('"switchback_leave_requests"'::text || '.forms'::text))::regclass)::oid) THEN false
+            WHEN (kind = ANY (ARRAY['type'::text, 'expressions'::text])) THEN (NOT (was.form <@ now.form))
+            WHEN (kind = 'table'::text) THEN false
+            WHEN (now.form IS NULL) THEN ((was.form[1])::oid IS DISTINCT FROM (to_regclass('public.leave_requests'::text))::oid)
+            WHEN (was.form IS NOT NULL) THEN true
+            WHEN (EXISTS ( SELECT
+               FROM (pg_inherits i
+                 JOIN pg_attribute a ON (((a.attrelid = i.inhrelid) AND (a.attnum > 0) AND (NOT a.attisdropped))))
+              WHERE ((i.inhrelid = id) AND (a.xmin = i.xmin) AND (a.xmax = 0) AND (((a.cmin)::text)::bigint < ((i.cmin)::text)::bigint)))) THEN false
+            WHEN (EXISTS ( SELECT
+               FROM switchback_leave_requests.forms f
+              WHERE ((f.kind = 'table'::text) AND (f.id = (now.form[1])::oid) AND (f.home = ((('"switchback_leave_requests"'::text || '.forms'::text))::regclass)::oid)))) THEN ((pg_relation_filenode((id)::regclass) IS NULL) OR (pg_relation_size((id)::regclass) > 0))
+            ELSE NULL::boolean
+        END IS TRUE) AS changes_records
+   FROM (( SELECT now_1.kind,
+            now_1.id,
+            now_1.form
+           FROM now now_1
+          WHERE (now_1.form <> '{}'::text[])) now
+     FULL JOIN ( SELECT forms.kind,
+            forms.id,
+            forms.form,
+            forms.home
+           FROM switchback_leave_requests.forms
+          WHERE (forms.id <> (0)::oid)) was USING (kind, id))
+  WHERE ((was.form IS DISTINCT FROM now.form) OR (was.home IS DISTINCT FROM ((('"switchback_leave_requests"'::text || '.forms'::text))::regclass)::oid));
+
+CREATE VIEW switchbackfn_leave_requests.bypassed AS
+ SELECT m.relation
+   FROM switchback_leave_requests.trigger_marks m
+  WHERE (m.bypassed OR (m.mark IS DISTINCT FROM switchbackfn_leave_requests.capture_mark((to_regclass(m.relation))::oid)) OR (EXISTS ( SELECT
+           FROM switchback_leave_requests.partition_marks p
+          WHERE ((p.relation = m.relation) AND (p.mark <> ( SELECT (pg_trigger.xmin)::text AS xmin
+                   FROM pg_trigger
+                  WHERE (pg_trigger.oid = p.copy)))))));
+
+CREATE TABLE switchbackfn_leave_requests.carried (
+    holder text NOT NULL,
+    kind text NOT NULL,
+    name text NOT NULL,
+    amendment integer NOT NULL,
+    make text
+);
+
+CREATE VIEW switchbackfn_leave_requests.migration_in_progress_0 WITH (security_invoker='true') AS
+ SELECT leave_requests.employee_id,
+    leave_requests.id,
+    leave_requests.first_day,
+    leave_requests.days,
+    leave_requests.reason,
+    leave_requests.status,
+    leave_requests.note,
+    leave_requests.revision,
+    leave_requests.ctid,
+    leave_requests.tableoid
+   FROM public.leave_requests;
+
+CREATE VIEW switchbackfn_leave_requests.migration_in_progress_columns WITH (security_invoker='true') AS
+ SELECT true AS pinned
+   FROM switchbackfn_leave_requests.migration_in_progress_0;
+
+CREATE VIEW switchbackfn_leave_requests.migration_in_progress_tables WITH (security_invoker='true') AS
+ SELECT true AS pinned
+   FROM public.leave_requests;
+
+CREATE TABLE switchbackfn_leave_requests.cascade_stop (
+    id integer NOT NULL,
+    columns switchbackfn_leave_requests.migration_in_progress_columns,
+    tables switchbackfn_leave_requests.migration_in_progress_tables
+);
+
+CREATE VIEW switchbackfn_leave_requests.changed_columns AS
+ WITH side AS (
+         SELECT p.present,
+            p.holder AS relation,
+            p.name,
+            p.definition AS type,
+            p.place,
+                CASE
+                    WHEN (to_regclass((('"switchbackfn_leave_requests"'::text || '.migration_in_progress_'::text) || (array_position(ARRAY['public.leave_requests'::text], p.holder) - 1))) IS NULL) THEN p.name
+                    ELSE (p.place)::text
+                END AS match
+           FROM ( SELECT false AS present,
+                    agreed.holder,
+                    agreed.kind,
+                    agreed.name,
+                    agreed.definition,
+                    agreed.make,
+                    agreed.unmake,
+                    agreed.mark,
+                    agreed.purpose,
+                    agreed.root,
+                    agreed.place
+                   FROM switchbackfn_leave_requests.agreed
+                UNION ALL
+                 SELECT true,
+                    facts.holder,
+                    facts.kind,
+                    facts.name,
+                    facts.definition,
+                    facts.make,
+                    facts.unmake,
+                    facts.mark,
+                    facts.purpose,
+                    facts.root,
+                    facts.place
+                   FROM switchbackfn_leave_requests.facts() facts(holder, kind, name, definition, make, unmake, mark, purpose, root, place)) p
+          WHERE (p.kind = 'column'::text)
+        )
+ SELECT relation,
+    was.name AS was,
+    now.name AS now,
+    now.type,
+    COALESCE(now.place, was.place) AS place
+   FROM (( SELECT side.present,
+            side.relation,
+            side.name,
+            side.type,
+            side.place,
+            side.match
+           FROM side
+          WHERE (NOT side.present)) was
+     FULL JOIN ( SELECT side.present,
+            side.relation,
+            side.name,
+            side.type,
+            side.place,
+            side.match
+           FROM side
+          WHERE side.present) now USING (relation, match))
+  WHERE ((was.name IS DISTINCT FROM now.name) OR (was.type IS DISTINCT FROM now.type));
+
+CREATE VIEW switchbackfn_leave_requests.changed_definitions AS
+ WITH r AS MATERIALIZED (
+         SELECT redefined.holder,
+            redefined.kind,
+            redefined.name,
+            redefined.root,
+            redefined.was,
+            redefined.now,
+            redefined.make,
+            redefined.unmake,
+            redefined.with_holder,
+            redefined.unsettled
+           FROM switchbackfn_leave_requests.redefined
+        )
+ SELECT f.holder,
+    f.kind,
+    f.name,
+    f.root,
+    f.definition AS was,
+    f.definition AS now,
+    f.make,
+    f.unmake,
+    false AS with_holder,
+    true AS unsettled
+   FROM (r
+     JOIN switchbackfn_leave_requests.facts() f(holder, kind, name, definition, make, unmake, mark, purpose, root, place) ON (((f.holder = r.holder) AND (f.kind = 'trigger'::text) AND (f.name = r.name))))
+  WHERE ((r.kind = 'guard on'::text) AND r.unsettled AND (NOT ((f.holder, f.kind, f.name) IN ( SELECT r_1.holder,
+            r_1.kind,
+            r_1.name
+           FROM r r_1))))
+UNION ALL
+ SELECT r.holder,
+    r.kind,
+    r.name,
+    r.root,
+    r.was,
+    r.now,
+    r.make,
+    r.unmake,
+    r.with_holder,
+    r.unsettled
+   FROM r
+  WHERE ((r.kind <> ALL (ARRAY['column'::text, 'guard on'::text])) AND (r.unsettled OR (r.with_holder AND (r.was IS NULL))) AND (NOT (r.holder IN ( SELECT changed_columns.relation
+           FROM switchbackfn_leave_requests.changed_columns
+          WHERE ((changed_columns.was IS DISTINCT FROM changed_columns.now) AND (changed_columns.was IS NOT NULL))))) AND (NOT ((r.was IS NULL) AND (r.kind = ANY (ARRAY['constraint'::text, 'index'::text, 'NOT NULL on'::text])) AND (r.holder = ANY (ARRAY[]::text[])))) AND (NOT ((r.kind = ANY (ARRAY['column'::text, 'default of'::text, 'NOT NULL on'::text, 'identity of'::text, 'expression of'::text])) AND ((r.holder, r.name) IN ( SELECT changed_columns.relation,
+            unnest(array_remove(ARRAY[changed_columns.was, changed_columns.now], NULL::text)) AS unnest
+           FROM switchbackfn_leave_requests.changed_columns)))));
+
+CREATE VIEW switchbackfn_leave_requests.circumstances AS
+ SELECT 'the server'::text AS holder,
+    'release'::text AS kind,
+    ''::text AS name,
+    (((current_setting('server_version_num'::text))::integer / 10000))::text AS mark
+UNION ALL
+ SELECT 'the database'::text AS holder,
+    'collation version'::text AS kind,
+    ''::text AS name,
+    pg_database_collation_actual_version(pg_database.oid) AS mark
+   FROM pg_database
+  WHERE (pg_database.datname = current_database());
+
+CREATE TABLE switchbackfn_leave_requests.held_back (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    link integer NOT NULL,
+    readmit bigint NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    record text,
+    clash boolean NOT NULL
+);
+
+CREATE VIEW switchbackfn_leave_requests.hidden_dependencies AS
+ SELECT DISTINCT facts.purpose,
+    ((facts.holder || ' '::text) || facts.name) AS dependency
+   FROM switchbackfn_leave_requests.facts() facts(holder, kind, name, definition, make, unmake, mark, purpose, root, place)
+  WHERE (facts.kind = 'hidden dependency'::text);
+
+CREATE TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends (
+    id integer
+)
+PARTITION BY LIST (id);
+
+CREATE VIEW switchbackfn_leave_requests.keyless AS
+ SELECT name.name
+   FROM switchbackfn_leave_requests.table_with_keyless_rows() name(name)
+  WHERE (name.name IS NOT NULL);
+
+CREATE TABLE switchbackfn_leave_requests.known OF switchbackfn_leave_requests.fact;
+
+ALTER TABLE ONLY switchbackfn_leave_requests.known REPLICA IDENTITY FULL;
+
+CREATE TABLE switchbackfn_leave_requests.late_posts (
+    link integer NOT NULL,
+    k1 bigint,
+    k2 bigint,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    xid bigint NOT NULL
+);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.late_posts REPLICA IDENTITY FULL;
+
+CREATE VIEW switchbackfn_leave_requests.migration_in_progress_old WITH (security_invoker='true') AS
+ SELECT r.employee_id,
+    r.id,
+    r.first_day,
+    r.days,
+    r.reason,
+    r.status,
+    r.note,
+    r.revision
+   FROM ( SELECT leave_requests.employee_id,
+            leave_requests.id,
+            leave_requests.first_day,
+            leave_requests.days,
+            leave_requests.reason,
+            leave_requests.status,
+            leave_requests.note,
+            leave_requests.revision
+           FROM public.leave_requests) r;
+
+CREATE TABLE switchbackfn_leave_requests.migration_in_progress_uses_this_column (
+    id integer
+);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.migration_in_progress_uses_this_column REPLICA IDENTITY FULL;
+
+CREATE SEQUENCE switchbackfn_leave_requests.password
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackfn_leave_requests.queued_actions (
+    turn bigint NOT NULL,
+    action integer,
+    row_type regtype,
+    event text,
+    was text,
+    now text
+);
+
+ALTER TABLE switchbackfn_leave_requests.queued_actions ALTER COLUMN turn ADD GENERATED ALWAYS AS IDENTITY (
+    SEQUENCE NAME switchbackfn_leave_requests.queued_actions_turn_seq
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1
+);
+
+CREATE TABLE switchbackfn_leave_requests.reading (
+    catalog_mark text NOT NULL,
+    objects oid[] NOT NULL,
+    words name[] NOT NULL,
+    confirmed boolean NOT NULL,
+    last_change text,
+    fingerprint text,
+    settled boolean
+);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.reading REPLICA IDENTITY FULL;
+
+CREATE VIEW switchbackfn_leave_requests.record_keys AS
+ SELECT "*VALUES*".column1 AS relation,
+    "*VALUES*".column2 AS columns
+   FROM (VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text])) "*VALUES*";
+
+CREATE SEQUENCE switchbackfn_leave_requests.reopens_by
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackfn_leave_requests.spelled (
+    relation regclass NOT NULL,
+    name name NOT NULL,
+    type regtype,
+    type_name text,
+    default_value text
+);
+
+CREATE VIEW switchbackfn_leave_requests.respelled AS
+ SELECT was.relation,
+    was.name,
+    ((was.type)::oid = (now.type)::oid) AS keeps_type
+   FROM (switchbackfn_leave_requests.spelled was
+     JOIN switchbackfn_leave_requests.spellings() now(relation, name, type, type_name, default_value) USING (relation, name))
+  WHERE ((((was.type)::oid IS DISTINCT FROM (now.type)::oid) OR (was.type_name IS DISTINCT FROM now.type_name)) OR (was.default_value IS DISTINCT FROM now.default_value));
+
+CREATE VIEW switchbackfn_leave_requests.running AS
+ SELECT boot.token
+   FROM switchback_leave_requests.boot
+  WHERE ((boot.started_at = pg_postmaster_start_time()) AND switchback_leave_requests.is_at_home(boot.token));
+
+CREATE TABLE switchbackfn_leave_requests.steps (
+    xid bigint NOT NULL,
+    step integer NOT NULL,
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    rekeyed boolean NOT NULL,
+    ended boolean DEFAULT false NOT NULL,
+    record text
+);
+
+CREATE VIEW switchbackfn_leave_requests.summed_up AS
+ SELECT ( WITH marked AS (
+                 SELECT facts.holder,
+                    facts.kind,
+                    facts.name,
+                    facts.definition,
+                    facts.make,
+                    facts.unmake,
+                    facts.mark,
+                    facts.purpose,
+                    facts.root,
+                    facts.place
+                   FROM switchbackfn_leave_requests.facts() facts(holder, kind, name, definition, make, unmake, mark, purpose, root, place)
+                )
+         SELECT md5(string_agg(concat_ws(' '::text, marked.holder, marked.kind, marked.name, marked.mark), ','::text ORDER BY (marked.holder COLLATE "C"), (marked.kind COLLATE "C"), (marked.name COLLATE "C"), marked.purpose)) AS md5
+           FROM marked
+          WHERE (marked.purpose = ANY (ARRAY['record'::text, 'mapping'::text, 'capture'::text]))) AS fingerprint,
+    ((NOT (EXISTS ( SELECT
+           FROM switchbackfn_leave_requests.redefined
+          WHERE redefined.unsettled))) AND (NOT (EXISTS ( SELECT
+           FROM switchbackfn_leave_requests.hidden_dependencies
+          WHERE (hidden_dependencies.purpose = 'mapping'::text))))) AS settled;
+
+CREATE VIEW switchbackfn_leave_requests.triggers AS
+ SELECT g.oid,
+    (g.xmin)::text AS changed_by,
+    (g.tgenabled = 'A'::"char") AS armed
+   FROM switchback_leave_requests.state s,
+    LATERAL unnest(s.tables) t(name),
+    pg_trigger g
+  WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
+
+CREATE VIEW switchbackfn_leave_requests.valid_fences AS
+ SELECT fences.slice,
+    fences.link,
+    fences.bucket,
+    fences.epoch,
+    fences.authority,
+    fences.alone,
+    fences.stamp,
+    fences.declined,
+    fences.boot
+   FROM switchbackmv_leave_requests.fences
+  WHERE (fences.boot = ( SELECT running.token
+           FROM switchbackfn_leave_requests.running));
+
+CREATE VIEW switchbackgate_leave_requests_347dcd9.gate AS
+ SELECT;
+
+CREATE TABLE switchbackmv_leave_requests.added (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    counter bigint NOT NULL,
+    amendment integer NOT NULL,
+    rows jsonb NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.decisions (
+    link integer NOT NULL,
+    run bigint NOT NULL,
+    xid bigint NOT NULL,
+    place bigint,
+    reached boolean DEFAULT false NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.differences (
+    link integer NOT NULL,
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    label text NOT NULL,
+    kind text NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.displaced (
+    link integer NOT NULL,
+    repair bigint NOT NULL
+);
+
+CREATE SEQUENCE switchbackmv_leave_requests.floor
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.gaps
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackmv_leave_requests.horizons (
+    slice integer NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.journal (
+    link integer NOT NULL,
+    place bigint NOT NULL,
+    keys text NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.links (
+    link integer NOT NULL,
+    admitted_at bigint DEFAULT 0 NOT NULL,
+    readmit bigint DEFAULT 0 NOT NULL,
+    reconciling boolean DEFAULT false NOT NULL,
+    doubt boolean NOT NULL,
+    peer_sequences bigint[],
+    total_records bigint DEFAULT 0 NOT NULL,
+    round bigint DEFAULT 0 NOT NULL,
+    round_fingerprint text,
+    verified_round bigint DEFAULT 0 NOT NULL,
+    verdict_fingerprint text
+);
+
+CREATE TABLE switchbackmv_leave_requests.marks (
+    link integer NOT NULL,
+    readmit bigint NOT NULL,
+    in_old bigint NOT NULL,
+    in_new bigint NOT NULL,
+    whole_after bigint DEFAULT 0 NOT NULL
+)
+WITH (fillfactor='50');
+
+CREATE TABLE switchbackmv_leave_requests.misfits (
+    link integer NOT NULL,
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    label text NOT NULL,
+    reason text NOT NULL,
+    detail text NOT NULL,
+    record text
+);
+
+CREATE TABLE switchbackmv_leave_requests.move (
+    only_row boolean DEFAULT true NOT NULL,
+    format integer NOT NULL,
+    is_old boolean NOT NULL,
+    layout bigint NOT NULL,
+    structures text NOT NULL,
+    objects jsonb NOT NULL,
+    strays text NOT NULL,
+    built boolean DEFAULT false NOT NULL,
+    CONSTRAINT move_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchbackmv_leave_requests.outbox (
+    link integer NOT NULL,
+    k1 bigint,
+    k2 bigint,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    xid bigint NOT NULL
+)
+WITH (vacuum_truncate=off);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.outbox REPLICA IDENTITY FULL;
+
+CREATE TABLE switchbackmv_leave_requests.pass (
+    pass text NOT NULL
+);
+
+CREATE SEQUENCE switchbackmv_leave_requests.places
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackmv_leave_requests.port_writers (
+    role name NOT NULL,
+    serializable boolean NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.ranges (
+    link integer NOT NULL,
+    id integer NOT NULL,
+    after text[],
+    upto text[],
+    copied_to text[],
+    copied boolean NOT NULL,
+    copied_records bigint DEFAULT 0 NOT NULL,
+    verified_to text[],
+    verified boolean DEFAULT false NOT NULL,
+    verified_records bigint DEFAULT 0 NOT NULL
+)
+WITH (fillfactor='50');
+
+CREATE TABLE switchbackmv_leave_requests.reaches (
+    parts text[] NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL,
+    schemas text[] NOT NULL,
+    xid xid8 NOT NULL
+);
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_0
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_1
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_10
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_11
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_12
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_13
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_14
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_15
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_16
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_17
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_18
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_19
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_2
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_20
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_21
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_22
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_23
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_24
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_25
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_26
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_27
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_28
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_29
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_3
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_30
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_31
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_32
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_33
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_34
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_35
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_36
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_37
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_38
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_39
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_4
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_40
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_41
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_42
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_43
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_44
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_45
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_46
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_47
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_48
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_49
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_5
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_50
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_51
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_52
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_53
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_54
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_55
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_56
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_57
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_58
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_59
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_6
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_60
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_61
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_62
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_63
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_64
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_7
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_8
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE SEQUENCE switchbackmv_leave_requests.slot_0_9
+    START WITH 1
+    INCREMENT BY 1
+    MINVALUE -9223372036854775807
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
+    who text NOT NULL,
+    at timestamp with time zone NOT NULL
+);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.writers REPLICA IDENTITY FULL;
+
+ALTER TABLE ONLY switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_leave_requests.migration_in_progress_uses_this_column DEFAULT;
+
+ALTER TABLE ONLY public.leave_requests
+    ADD CONSTRAINT leave_requests_pkey PRIMARY KEY (employee_id, id);
+
+ALTER TABLE ONLY switchback_leave_requests.arrivals
+    ADD CONSTRAINT arrivals_pkey PRIMARY KEY (partition);
+
+ALTER TABLE ONLY switchback_leave_requests.boot
+    ADD CONSTRAINT boot_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchback_leave_requests.columns
+    ADD CONSTRAINT columns_pkey PRIMARY KEY (relation, name);
+
+ALTER TABLE ONLY switchback_leave_requests.differences
+    ADD CONSTRAINT differences_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchback_leave_requests.direct_writers
+    ADD CONSTRAINT direct_writers_pkey PRIMARY KEY (who, day);
+
+ALTER TABLE ONLY switchback_leave_requests.fences
+    ADD CONSTRAINT fences_pkey PRIMARY KEY (slice);
+
+ALTER TABLE ONLY switchback_leave_requests.forms
+    ADD CONSTRAINT forms_pkey PRIMARY KEY (kind, id);
+
+ALTER TABLE ONLY switchback_leave_requests.least_epoch
+    ADD CONSTRAINT least_epoch_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchback_leave_requests.mirror
+    ADD CONSTRAINT mirror_pkey PRIMARY KEY (layout);
+
+ALTER TABLE ONLY switchback_leave_requests.misfits
+    ADD CONSTRAINT misfits_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchback_leave_requests.overhauls
+    ADD CONSTRAINT overhauls_pkey PRIMARY KEY (id);
+
+ALTER TABLE ONLY switchback_leave_requests.partition_marks
+    ADD CONSTRAINT partition_marks_pkey PRIMARY KEY (copy);
+
+ALTER TABLE ONLY switchback_leave_requests.probe
+    ADD CONSTRAINT probe_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchback_leave_requests.ranges
+    ADD CONSTRAINT ranges_pkey PRIMARY KEY (id);
+
+ALTER TABLE ONLY switchback_leave_requests.repairs
+    ADD CONSTRAINT repairs_pkey PRIMARY KEY (id);
+
+ALTER TABLE ONLY switchback_leave_requests.state
+    ADD CONSTRAINT state_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchback_leave_requests.trigger_marks
+    ADD CONSTRAINT trigger_marks_pkey PRIMARY KEY (relation);
+
+ALTER TABLE ONLY switchback_leave_requests.unconfirmed
+    ADD CONSTRAINT unconfirmed_pkey PRIMARY KEY (id);
+
+ALTER TABLE ONLY switchback_leave_requests.unfenced
+    ADD CONSTRAINT unfenced_pkey PRIMARY KEY (parts);
+
+ALTER TABLE ONLY switchback_leave_requests.versions
+    ADD CONSTRAINT versions_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.carried
+    ADD CONSTRAINT carried_pkey PRIMARY KEY (holder, kind, name);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.cascade_stop
+    ADD CONSTRAINT cascade_stop_pkey PRIMARY KEY (id) INCLUDE (tables);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.held_back
+    ADD CONSTRAINT held_back_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.queued_actions
+    ADD CONSTRAINT queued_actions_pkey PRIMARY KEY (turn);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.spelled
+    ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.steps
+    ADD CONSTRAINT steps_pkey PRIMARY KEY (xid, step, k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.added
+    ADD CONSTRAINT added_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.decisions
+    ADD CONSTRAINT decisions_pkey PRIMARY KEY (link, run, xid);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.differences
+    ADD CONSTRAINT differences_pkey PRIMARY KEY (link, k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.displaced
+    ADD CONSTRAINT displaced_pkey PRIMARY KEY (link, repair);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.fences
+    ADD CONSTRAINT fences_pkey PRIMARY KEY (slice);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.horizons
+    ADD CONSTRAINT horizons_pkey PRIMARY KEY (slice);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.journal
+    ADD CONSTRAINT journal_pkey PRIMARY KEY (link, place);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.links
+    ADD CONSTRAINT links_pkey PRIMARY KEY (link);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.marks
+    ADD CONSTRAINT marks_pkey PRIMARY KEY (link, readmit);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.misfits
+    ADD CONSTRAINT misfits_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.move
+    ADD CONSTRAINT move_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.pass
+    ADD CONSTRAINT pass_pkey PRIMARY KEY (pass);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.port_writers
+    ADD CONSTRAINT port_writers_pkey PRIMARY KEY (role, serializable);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.ranges
+    ADD CONSTRAINT ranges_pkey PRIMARY KEY (link, id);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.reaches
+    ADD CONSTRAINT reaches_pkey PRIMARY KEY (parts);
+
+CREATE INDEX leave_requests_by_day ON public.leave_requests USING btree (first_day);
+
+CREATE UNIQUE INDEX cascade_stop_id_columns_idx ON switchbackfn_leave_requests.cascade_stop USING btree (id) INCLUDE (columns);
+
+CREATE INDEX fences_link_bucket_idx ON switchbackmv_leave_requests.fences USING btree (link, bucket);
+
+CREATE INDEX outbox_by_transaction ON switchbackmv_leave_requests.outbox USING btree (xid) WHERE (xid <> 0);
+
+CREATE INDEX outbox_link_k1_k2_idx ON switchbackmv_leave_requests.outbox USING btree (link, k1, k2);
+
+CREATE INDEX writers_at_idx ON switchbackmv_leave_requests.writers USING btree (at);
+
+CREATE TRIGGER switchback_delete AFTER DELETE ON public.leave_requests REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_delete;
+
+CREATE TRIGGER switchback_insert AFTER INSERT ON public.leave_requests REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_insert;
+
+CREATE TRIGGER switchback_truncate BEFORE TRUNCATE ON public.leave_requests FOR EACH STATEMENT WHEN (true) EXECUTE FUNCTION switchbackfn_leave_requests.refuse_truncate();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_truncate;
+
+CREATE TRIGGER switchback_unseen AFTER INSERT OR DELETE OR UPDATE ON public.leave_requests FOR EACH ROW WHEN (switchbackfn_leave_requests.passes_statement_triggers('public.leave_requests'::regclass)) EXECUTE FUNCTION switchbackfn_leave_requests.row_written_0();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_unseen;
+
+CREATE TRIGGER switchback_update AFTER UPDATE ON public.leave_requests REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_update;
+
+CREATE TRIGGER emptied AFTER DELETE OR TRUNCATE ON switchback_leave_requests.fences FOR EACH STATEMENT EXECUTE FUNCTION switchback_leave_requests.leave_home();
+
+ALTER TABLE switchback_leave_requests.fences ENABLE ALWAYS TRIGGER emptied;
+
+CREATE CONSTRAINT TRIGGER post_late AFTER INSERT ON switchbackfn_leave_requests.late_posts DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION switchbackfn_leave_requests.post_late();
+
+ALTER TABLE switchbackfn_leave_requests.late_posts ENABLE ALWAYS TRIGGER post_late;
+
+ALTER TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends
+    ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES switchbackfn_leave_requests.cascade_stop(id);
+
+REVOKE USAGE ON SCHEMA public FROM PUBLIC;
+
+GRANT USAGE ON SCHEMA switchbackgate_leave_requests_347dcd9 TO PUBLIC;
+
+GRANT USAGE ON SCHEMA switchbacksql_leave_requests TO PUBLIC;
+
+REVOKE ALL ON FUNCTION switchback_leave_requests.leave_home() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.post_late() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.refuse_keyless() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.row_written_0() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.truncated() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.written_0() FROM PUBLIC;
+
+GRANT INSERT ON TABLE switchbackgate_leave_requests_347dcd9.gate TO PUBLIC;
