@@ -21,6 +21,8 @@ import picocli.CommandLine.Parameters;
         description = "List the named tokens, or add, rotate or revoke one.",
         subcommands = {TokenVerbs.Add.class, TokenVerbs.Rotate.class, TokenVerbs.Revoke.class})
 final class TokenVerbs extends Verb {
+    private static final Duration POLL = Duration.ofMillis(250);
+
     @Override
     ExitCode run() {
         TokenList list = controllers().get(TokenList.PATH, TokenList.class);
@@ -43,10 +45,14 @@ final class TokenVerbs extends Verb {
         return table.toString();
     }
 
+    /** A router that watches a failing controller needs some seconds to turn to another. */
     private static void requireEveryRouter(Verb verb, ChangingVerb.Receipt receipt) {
-        List<String> routers = verb.controllers()
-                .get(UnconfirmedRouters.PATH, UnconfirmedRouters.class)
-                .routers();
+        Deadline giveUp = Deadline.after(verb.root().surroundings.patience().election());
+        List<String> routers = unconfirmedRouters(verb);
+        while (!routers.isEmpty() && !giveUp.hasPassed()) {
+            Controllers.pause(POLL);
+            routers = unconfirmedRouters(verb);
+        }
         if (!routers.isEmpty()) {
             throw new ProblemException(
                     504,
@@ -55,6 +61,12 @@ final class TokenVerbs extends Verb {
                             + " has not confirmed that, and may honour the old secret; reconnect it, or stop it and run: "
                             + "switchback routers retire " + routers.getFirst());
         }
+    }
+
+    private static List<String> unconfirmedRouters(Verb verb) {
+        return verb.controllers()
+                .get(UnconfirmedRouters.PATH, UnconfirmedRouters.class)
+                .routers();
     }
 
     /** Makes the secret here and sends only its hash, so stdout is the one place that ever has it. */

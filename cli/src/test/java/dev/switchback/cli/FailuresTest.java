@@ -6,6 +6,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.access.UnconfirmedRouters;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -47,6 +48,19 @@ class FailuresTest extends CliFixture {
         assertThat(run("cutover split --no-wait").exitCode()).isZero();
 
         assertThat(controller.commands).extracting(CommandRequest::notBefore).containsExactly(41L, 41L);
+    }
+
+    @Test
+    void aRevocationWaitsForARouterThatIsLateAndNamesOneThatStaysSilent() {
+        patience = new Surroundings.Patience(Duration.ZERO, Duration.ofSeconds(2), Duration.ZERO);
+        UnconfirmedRouters one = new UnconfirmedRouters(List.of("router-7"));
+        controller.on(UnconfirmedRouters.PATH, one, new UnconfirmedRouters(List.of()));
+        assertThat(run("tokens revoke ana").exitCode()).isZero();
+
+        controller.on(UnconfirmedRouters.PATH, one);
+        Run run = run("tokens revoke ana");
+        assertThat(run.exitCode()).isEqualTo(5);
+        assertThat(run.err()).contains("router-7");
     }
 
     @Test
