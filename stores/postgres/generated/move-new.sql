@@ -19,7 +19,7 @@ CREATE SCHEMA switchbackfn_leave_requests;
 
 COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
-CREATE SCHEMA switchbackgate_leave_requests_347dcd9;
+CREATE SCHEMA switchbackgate_leave_requests_xxxxxxx;
 
 CREATE SCHEMA switchbackmv_leave_requests;
 
@@ -8930,7 +8930,7 @@ CREATE VIEW switchbackfn_leave_requests.valid_fences AS
   WHERE (fences.boot = ( SELECT running.token
            FROM switchbackfn_leave_requests.running));
 
-CREATE VIEW switchbackgate_leave_requests_347dcd9.gate AS
+CREATE VIEW switchbackgate_leave_requests_xxxxxxx.gate AS
  SELECT;
 
 CREATE TABLE switchbackmv_leave_requests.added (
@@ -9718,7 +9718,7 @@ ALTER TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migra
 
 REVOKE USAGE ON SCHEMA public FROM PUBLIC;
 
-GRANT USAGE ON SCHEMA switchbackgate_leave_requests_347dcd9 TO PUBLIC;
+GRANT USAGE ON SCHEMA switchbackgate_leave_requests_xxxxxxx TO PUBLIC;
 
 GRANT USAGE ON SCHEMA switchbacksql_leave_requests TO PUBLIC;
 
@@ -9734,4 +9734,4 @@ REVOKE ALL ON FUNCTION switchbackfn_leave_requests.truncated() FROM PUBLIC;
 
 REVOKE ALL ON FUNCTION switchbackfn_leave_requests.written_0() FROM PUBLIC;
 
-GRANT INSERT ON TABLE switchbackgate_leave_requests_347dcd9.gate TO PUBLIC;
+GRANT INSERT ON TABLE switchbackgate_leave_requests_xxxxxxx.gate TO PUBLIC;

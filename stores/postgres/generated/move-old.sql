@@ -15,7 +15,7 @@ CREATE SCHEMA switchbackfn_leave_requests;
 
 COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
-CREATE SCHEMA switchbackgate_leave_requests_4afea4a;
+CREATE SCHEMA switchbackgate_leave_requests_xxxxxxx;
 
 CREATE SCHEMA switchbackmv_leave_requests;
 
@@ -8908,7 +8908,7 @@ CREATE VIEW switchbackfn_leave_requests.valid_fences AS
   WHERE (fences.boot = ( SELECT running.token
            FROM switchbackfn_leave_requests.running));
 
-CREATE VIEW switchbackgate_leave_requests_4afea4a.gate AS
+CREATE VIEW switchbackgate_leave_requests_xxxxxxx.gate AS
  SELECT;
 
 CREATE TABLE switchbackmv_leave_requests.added (
@@ -9214,7 +9214,7 @@ ALTER TABLE switchbackfn_leave_requests.late_posts ENABLE ALWAYS TRIGGER post_la
 ALTER TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends
     ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES switchbackfn_leave_requests.cascade_stop(id);
 
-GRANT USAGE ON SCHEMA switchbackgate_leave_requests_4afea4a TO PUBLIC;
+GRANT USAGE ON SCHEMA switchbackgate_leave_requests_xxxxxxx TO PUBLIC;
 
 GRANT USAGE ON SCHEMA switchbacksql_leave_requests TO PUBLIC;
 
@@ -9230,4 +9230,4 @@ REVOKE ALL ON FUNCTION switchbackfn_leave_requests.truncated() FROM PUBLIC;
 
 REVOKE ALL ON FUNCTION switchbackfn_leave_requests.written_0() FROM PUBLIC;
 
-GRANT INSERT ON TABLE switchbackgate_leave_requests_4afea4a.gate TO PUBLIC;
+GRANT INSERT ON TABLE switchbackgate_leave_requests_xxxxxxx.gate TO PUBLIC;

@@ -15,7 +15,7 @@ CREATE SCHEMA switchbackfn_employees;
 
 COMMENT ON SCHEMA switchbackfn_employees IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
-CREATE SCHEMA switchbackgate_employees_431b359;
+CREATE SCHEMA switchbackgate_employees_xxxxxxx;
 
 CREATE SCHEMA switchbacksql_employees;
 
@@ -6931,7 +6931,7 @@ CREATE VIEW switchbackfn_employees.triggers AS
     pg_trigger g
   WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
 
-CREATE VIEW switchbackgate_employees_431b359.gate AS
+CREATE VIEW switchbackgate_employees_xxxxxxx.gate AS
  SELECT;
 
 ALTER TABLE ONLY switchbackfn_employees.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_employees.migration_in_progress_uses_this_column DEFAULT;
@@ -7039,7 +7039,7 @@ ALTER TABLE switchbackfn_employees.reminders ENABLE ALWAYS TRIGGER mirror_at_com
 ALTER TABLE switchbackfn_employees.ignore_the_hint_and_wait_until_the_migration_ends
     ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES switchbackfn_employees.cascade_stop(id);
 
-GRANT USAGE ON SCHEMA switchbackgate_employees_431b359 TO PUBLIC;
+GRANT USAGE ON SCHEMA switchbackgate_employees_xxxxxxx TO PUBLIC;
 
 GRANT USAGE ON SCHEMA switchbacksql_employees TO PUBLIC;
 
@@ -7075,4 +7075,4 @@ REVOKE ALL ON FUNCTION switchbackfn_employees.written_0() FROM PUBLIC;
 
 REVOKE ALL ON FUNCTION switchbackfn_employees.written_1() FROM PUBLIC;
 
-GRANT INSERT ON TABLE switchbackgate_employees_431b359.gate TO PUBLIC;
+GRANT INSERT ON TABLE switchbackgate_employees_xxxxxxx.gate TO PUBLIC;
