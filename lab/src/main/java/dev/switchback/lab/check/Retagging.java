@@ -2,6 +2,8 @@ package dev.switchback.lab.check;
 
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Versions;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +23,62 @@ public record Retagging(long epoch, long since) {
         if (retaggings.isEmpty()) {
             return exchanges;
         }
-        return exchanges.stream()
+        List<Exchange> judged = exchanges.stream()
                 .filter(exchange -> retaggings.stream().noneMatch(retagging -> retagging.outdated(exchange)))
-                .collect(Collectors.groupingBy(Exchange::key))
-                .values()
-                .stream()
+                .toList();
+        return byKey(judged).stream()
                 .flatMap(ofKey -> withFirstTags(retaggings, ofKey).stream())
                 .toList();
+    }
+
+    /**
+     * For a caller that knows only when each DDL began, since faults keep it from asking the stores. A DDL's epochs are
+     * those that records first show before the next one begins, or else the first that they show afterwards.
+     */
+    public static List<Retagging> after(List<Long> alterations, List<Exchange> exchanges) {
+        Map<Long, Long> firstShown = firstShown(exchanges);
+        List<Retagging> found = new ArrayList<>();
+        for (long since : alterations) {
+            long next = alterations.stream()
+                    .filter(other -> other > since)
+                    .min(Long::compare)
+                    .orElse(Long.MAX_VALUE);
+            List<Map.Entry<Long, Long>> later = firstShown.entrySet().stream()
+                    .filter(shown -> shown.getValue() >= since)
+                    .sorted(Map.Entry.comparingByValue())
+                    .toList();
+            later.stream()
+                    .filter(shown -> shown.equals(later.getFirst()) || shown.getValue() < next)
+                    .forEach(shown -> found.add(new Retagging(shown.getKey(), since)));
+        }
+        return found;
+    }
+
+    /** When each epoch was first seen on a record that had had the same counter under an earlier one. */
+    private static Map<Long, Long> firstShown(List<Exchange> exchanges) {
+        Map<Long, Long> shown = new HashMap<>();
+        for (List<Exchange> ofKey : byKey(exchanges)) {
+            Map<Long, Long> firstByCounter = firstByCounter(ofKey);
+            ofKey.stream()
+                    .filter(exchange -> !exchange.isWrite() && exchange.version() >= Versions.FIRST)
+                    .filter(read -> firstByCounter.getOrDefault(Versions.counter(read.version()), read.version())
+                            < read.version())
+                    .forEach(read -> shown.merge(Versions.epoch(read.version()), read.done(), Math::min));
+        }
+        return shown;
+    }
+
+    private static Collection<List<Exchange>> byKey(List<Exchange> exchanges) {
+        return exchanges.stream().collect(Collectors.groupingBy(Exchange::key)).values();
+    }
+
+    private static Map<Long, Long> firstByCounter(List<Exchange> ofKey) {
+        Map<Long, Long> first = new HashMap<>();
+        ofKey.stream()
+                .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
+                .filter(version -> version >= Versions.FIRST)
+                .forEach(version -> first.merge(Versions.counter(version), version, Math::min));
+        return first;
     }
 
     private boolean outdated(Exchange exchange) {
@@ -38,11 +89,7 @@ public record Retagging(long epoch, long since) {
     }
 
     private static List<Exchange> withFirstTags(List<Retagging> retaggings, List<Exchange> ofKey) {
-        Map<Long, Long> firstByCounter = new HashMap<>();
-        ofKey.stream()
-                .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
-                .filter(version -> version >= Versions.FIRST)
-                .forEach(version -> firstByCounter.merge(Versions.counter(version), version, Math::min));
+        Map<Long, Long> firstByCounter = firstByCounter(ofKey);
         LongUnaryOperator first = version -> version >= Versions.FIRST
                         && retaggings.stream().anyMatch(retagging -> retagging.epoch == Versions.epoch(version))
                 ? firstByCounter.getOrDefault(Versions.counter(version), version)

@@ -61,6 +61,7 @@ public final class Load extends Traffic {
     private final Workload workload;
     private final Vertx vertx;
     private final List<Retagging> retaggings = new CopyOnWriteArrayList<>();
+    private final List<Long> alterations = new CopyOnWriteArrayList<>();
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
     private final SplittableRandom random;
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
@@ -167,7 +168,13 @@ public final class Load extends Traffic {
         stop();
         snapshots.addAll(stores.readAtRest(layouts, timeline.current(), PATIENCE));
         List<Exchange> named = exchanges.stream().map(this::withLayoutNamed).toList();
+        retaggings.addAll(Retagging.after(alterations, named));
         return checker().check(Retagging.takeOut(retaggings, named), snapshots);
+    }
+
+    /** DDL is about to change how records read, and nobody will say which epoch they get for it. */
+    public void expectAlteration() {
+        alterations.add(System.nanoTime());
     }
 
     public void expect(Retagging retagging) {

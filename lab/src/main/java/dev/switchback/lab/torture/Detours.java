@@ -131,6 +131,7 @@ final class Detours {
     private void amend(Tour tour, Subject.Table table, String store, Consumer<String> count) {
         List<String> urls = Shards.of(fleet, store).urls();
         String column = "added_" + addedColumns++;
+        subject.expectAlteration();
         run(
                 new Shards(List.of(urls.get(random.nextInt(urls.size())))),
                 "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT %s"

@@ -53,6 +53,9 @@ sealed interface Subject {
     /** Grows while its clients are served. */
     long served();
 
+    /** A column is about to be added, which gives every record a new tag. */
+    default void expectAlteration() {}
+
     /** The migration was started, or attached anew, at that epoch. */
     default void started(String migration, long epoch) {}
 
@@ -95,6 +98,11 @@ sealed interface Subject {
         @Override
         public void take(Runnable step) {
             main.whileDiskIsKept(step);
+        }
+
+        @Override
+        public void expectAlteration() {
+            load.expectAlteration();
         }
 
         @Override
@@ -236,6 +244,13 @@ sealed interface Subject {
         @Override
         public long served() {
             return load.acknowledgedWrites();
+        }
+
+        @Override
+        public void expectAlteration() {
+            if (load instanceof Load records) {
+                records.expectAlteration();
+            }
         }
 
         /** A session on the SQL port needs a whole link in one store. */

@@ -32,6 +32,16 @@ class RetaggingTest {
         assertThat(violations(AT_EPOCH_5, unmatched(5, 200))).isNotEmpty();
     }
 
+    @Test
+    void anEpochIsTakenFromTheHistoryOnlyIfItFirstShowsAfterAnAlteration() {
+        List<Exchange> history = List.of(WRITE, read(5, 1, WRITTEN));
+
+        assertThat(Retagging.after(List.of(100L), history)).isEqualTo(AT_EPOCH_5);
+        assertThat(Retagging.after(List.of(300L), history)).isEmpty();
+        assertThat(Retagging.after(List.of(100L), List.of(WRITE, read(5, 2, WRITTEN))))
+                .isEmpty();
+    }
+
     private static List<Violation> violations(List<Retagging> retaggings, Exchange later) {
         return Register.check(1, Story.content(1), Retagging.takeOut(retaggings, List.of(WRITE, later)), List.of());
     }
