@@ -79,7 +79,7 @@
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.29
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.22
               junit.jupiter.execution.timeout.default = 5m
               junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
             </configurationParameters>
