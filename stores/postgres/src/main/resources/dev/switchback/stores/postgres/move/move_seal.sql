@@ -97,6 +97,8 @@ BEGIN
   RETURN EXISTS (
     SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
     WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+      -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
+      AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
