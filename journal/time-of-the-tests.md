@@ -29,6 +29,7 @@ its tests by a pattern. The pattern of `modules` is "all but the others'", so no
 
 The three were `RejoinTest`, in which two controllers elected no leader, `SearchSwitchIT`, whose search got 503 after a takeover, and `RacesTest`, which seems to have missed a
 wait of 25 ms. The last two had failed before at loads over 130. None was traced, and no limit was loosened. We took seven fleets, one fork and four lanes.
+A fresh clone then took 21 minutes, at a load of 70 to 115, with a few other checks beside it. The scenarios and the store's tests took 19.5 each.
 
 ## Where the rest goes
 
