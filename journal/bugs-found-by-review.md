@@ -14,8 +14,8 @@ Each was found by reading. Its test was then seen to fail without the fix.
 | An agent is paused in `rollback --all` of a plan with `from.add`. Another finishes, the plan is started again, and the first wakes. | It put its "this column is unused" CHECK on the new migration's column and left it, so valid writes failed. It was the one change to a user's table outside the compare-and-set. | It goes through `beginFrom` too. | `MigrationTest` |
 | `rollback --cancel-blockers`, and days later `rollback --all` | The flag lasted until the next cutover, so the second command, or a readmit, ended sessions unasked. | The flag goes once every shard has reported. | `CommandsTest` |
 | `verify` after a cutover, while `schema_lost` or `log_behind` halts the dataset | The wait ended at once, and the exit code was 0 though nothing was compared. So did `cutover` after a canary. | Every halt gives 3. | `WaitingTest` |
-| The copy fails three times (a full disk), and the cause is removed. | `step_failed` stayed until the whole copy ended, so every `--wait` returned 3 at once. | A chunk that gets somewhere clears it. | `ShardWorkerTest` |
-| `release` while `adopt` waits for a lock | A look found nothing, the release ended, and the adoption then committed. Our triggers stayed, and the next `adopt` was refused. | No empty look is reported while that agent's adoption is in flight. | `ShardWorkerTest` |
+| The copy fails three times (a full disk), and the cause is removed. | `step_failed` stayed until the whole copy ended, so every `--wait` returned 3 at once. | A chunk that gets somewhere clears it. | `ShardTargetTest` |
+| `release` while `adopt` waits for a lock | A look found nothing, the release ended, and the adoption then committed. Our triggers stayed, and the next `adopt` was refused. | No empty look is reported while that agent's adoption is in flight. | `ShardTargetTest` |
 | A shard stops answering without closing its connections. | The look had no time limit. The agent went on reporting its last one, so it would never see the new boot after a failover. | A look gives up after 10 s. | `MigrationTest` |
 | An open transaction has written an uncopied record. | The copy yielded for ever, and `status` gave no reason. | It reports `held_up`, though not by whom. | `OpenTransactionIT` |
 | Verification has a cap in records a second that is below the rate of inserts. | The last range grew faster than it was compared. Found by reading, and not reproduced with the cap. | Each round gives the inserts so far a range with an end, and the growing chunks past it are not charged to the cap. | `MigrationTest`, without the cap |

@@ -16,7 +16,7 @@ For a removal the flag outlasts the detach, and passes to the move's ending and 
 and so also stops when an operator gives up on that store. Contract never sets the flag.
 
 ## Test
-`DetachesTest.leaveToCancelTransactionsLastsUntilTheMoveIsRemovedAndCanBeGivenLate` and `ShardWorkerTest.theClearingOfAMovesNewStoreEndsTheSessionsInItsWayOnceItIsToldTo`.
+`DetachesTest.leaveToCancelTransactionsLastsUntilTheMoveIsRemovedAndCanBeGivenLate` and `ShardTargetTest.theClearingOfAMovesNewStoreEndsTheSessionsInItsWayOnceItIsToldTo`.
 They use the new field, so each was seen to fail with its half of the fix taken out.
 
 ## Cost

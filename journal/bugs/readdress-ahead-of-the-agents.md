@@ -9,7 +9,7 @@ The test killed a server, waited for `store_unreachable` in `status`, and ran `r
 
 ## Cause
 Found by reading; the failure was not reproduced on a fleet. The two rest on different evidence. `status` shows the first failure of any of a worker's
-loops, for any dataset (`ShardWorker.report`). `readdress` wants a failed look, which comes later, and one for every dataset on that server.
+loops, for any dataset (`ShardTarget.report`). `readdress` wants a failed look, which comes later, and one for every dataset on that server.
 
 ## Fix
 The command asks again for up to 15 s while that is the refusal. The controller's rule is unchanged. A caller of the API must still ask again itself.

@@ -15,7 +15,7 @@ for a new epoch. The tester had run `verify` meanwhile, so the step went on wait
 The step begins again whenever its report would no longer count. Each of its parts may be repeated.
 
 ## Test
-`ShardWorkerTest.aHandoffStillSaysWhoIsInItsWayOnceAVerificationIsOrdered`, which fails without the fix.
+`ShardTargetTest.aHandoffStillSaysWhoIsInItsWayOnceAVerificationIsOrdered`, which fails without the fix.
 
 ## What failed on the way
 We first guessed that the query for holders missed the gate's. On a fleet with a paused router it named the session, in a cutover and in a rollback,

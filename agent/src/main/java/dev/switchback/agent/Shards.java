@@ -13,7 +13,7 @@ import dev.switchback.agent.traffic.Serving;
 import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.ShadowReads;
-import dev.switchback.agent.worker.ShardWorker;
+import dev.switchback.agent.worker.ShardTarget;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Epoch;
@@ -105,7 +105,7 @@ final class Shards implements AutoCloseable {
     private final SharedPace sharedPace = new SharedPace();
     private final Signal newOrders = new Signal();
     private final Loops loops = new Loops();
-    private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
+    private final Map<Id, ShardTarget> workers = new ConcurrentHashMap<>();
     private volatile @Nullable Map<String, Held> datasets;
     private volatile boolean mayConnect;
 
@@ -127,7 +127,7 @@ final class Shards implements AutoCloseable {
         this.news = news;
         loops.start("expire", newOrders, Duration.ofMillis(250), () -> {
             seeToWaitingRequests();
-            workers.values().forEach(ShardWorker::tick);
+            workers.values().forEach(ShardTarget::tick);
         });
     }
 
@@ -232,7 +232,7 @@ final class Shards implements AutoCloseable {
     private void lookIfFailed(Held dataset, int shard, @Nullable DataReply reply) {
         if (reply instanceof DataReply.Failed(Problem problem) && problem.status() >= 500) {
             Optional.ofNullable(workers.get(new Id(dataset.orders().name(), shard)))
-                    .ifPresent(ShardWorker::noteFailedCall);
+                    .ifPresent(ShardTarget::noteFailedCall);
         }
     }
 
@@ -294,7 +294,7 @@ final class Shards implements AutoCloseable {
                 Opened store = open(held, shard);
                 workers.computeIfAbsent(
                                 new Id(dataset.name(), shard),
-                                id -> ShardWorker.start(
+                                id -> ShardTarget.start(
                                         dataset,
                                         id.shard(),
                                         store.workplace(),
@@ -329,7 +329,7 @@ final class Shards implements AutoCloseable {
             indexes.askForLook(wanted.name(), wanted.shard());
         } else {
             Optional.ofNullable(workers.get(new Id(wanted.name(), wanted.shard())))
-                    .ifPresent(ShardWorker::askForLook);
+                    .ifPresent(ShardTarget::askForLook);
         }
     }
 
@@ -380,7 +380,7 @@ final class Shards implements AutoCloseable {
     public synchronized void close() {
         indexes.close();
         loops.close();
-        workers.values().forEach(ShardWorker::close);
+        workers.values().forEach(ShardTarget::close);
         held().values()
                 .forEach(dataset ->
                         dataset.opened().values().forEach(each -> each.serving().retire()));

@@ -26,7 +26,7 @@ import java.util.function.BiFunction;
 /** The search indexes that this agent has orders for, and its work on them. */
 public final class Indexes implements AutoCloseable {
 
-    private record Held(DatasetOrders dataset, Index index, Map<Integer, IndexWorker> workers) {
+    private record Held(DatasetOrders dataset, Index index, Map<Integer, IndexTarget> workers) {
 
         boolean fits(IndexOrders orders, DatasetOrders now) {
             return index.orders().store().equals(orders.store())
@@ -37,7 +37,7 @@ public final class Indexes implements AutoCloseable {
 
         /** Writers who wait for an index that has only changed its address must not be told that it has their writes. */
         void close(boolean succeeded) {
-            workers.values().forEach(IndexWorker::close);
+            workers.values().forEach(IndexTarget::close);
             if (succeeded) {
                 index.retire();
                 return;
@@ -117,11 +117,11 @@ public final class Indexes implements AutoCloseable {
                     held.workers()
                             .computeIfAbsent(
                                     shard,
-                                    own -> new IndexWorker(held.index(), own, latency.apply(dataset.name(), own), news)
+                                    own -> new IndexTarget(held.index(), own, latency.apply(dataset.name(), own), news)
                                             .start())
                             .ordersChanged();
                 } else {
-                    Optional.ofNullable(held.workers().remove(shard)).ifPresent(IndexWorker::close);
+                    Optional.ofNullable(held.workers().remove(shard)).ifPresent(IndexTarget::close);
                 }
             }
         }
@@ -164,7 +164,7 @@ public final class Indexes implements AutoCloseable {
     public void askForLook(String index, int shard) {
         Optional.ofNullable(indexes.get(index))
                 .map(held -> held.workers().get(shard))
-                .ifPresent(IndexWorker::askForLook);
+                .ifPresent(IndexTarget::askForLook);
     }
 
     public List<IndexReport> reports() {
@@ -183,6 +183,6 @@ public final class Indexes implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        indexes.values().forEach(held -> held.workers().values().forEach(IndexWorker::close));
+        indexes.values().forEach(held -> held.workers().values().forEach(IndexTarget::close));
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * writes, where their p99 is not. And it falls as the {@link SlowWrites} use up what a p99 allows.
  */
 public final class Pace {
-    static final int STREAMS = 8;
+    public static final int STREAMS = 8;
 
     /** Work at this share slows no ordinary write, so what is left is not its doing. */
     private static final double QUIET_SHARE = 0.15;

@@ -1,7 +1,7 @@
 package dev.switchback.agent.throttle;
 
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Measures a shard's writes for the throttle, an interval at a time. One loop calls {@link #sample}. */
@@ -10,40 +10,43 @@ public final class Sampler {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(10);
     private static final int WRITES_THAT_SPARE_THE_PROBE = 10;
 
-    private final Runnable probe;
+    private final BooleanSupplier probe;
+    private final Permits permits;
     private final WriteLatency latency;
     private boolean routedTrafficSeen;
     private volatile double p99Millis;
     private long takenNanos = System.nanoTime();
 
-    public Sampler(Runnable probe, WriteLatency latency) {
+    /** {@code probe} says whether the store answered. */
+    public Sampler(BooleanSupplier probe, WriteLatency latency, Permits permits) {
+        this.permits = permits;
         this.probe = probe;
         this.latency = latency;
     }
 
     /** Takes one interval. While chunks run and few writes come through us, a probe stands in for plain SQL. */
-    public void sample(Streams streams, Supplier<Duration> replicaLag) throws InterruptedException {
+    public void sample(Supplier<Duration> replicaLag) throws InterruptedException {
         long end = System.nanoTime() + INTERVAL.toNanos();
         int probes = 0;
-        while (streams.working() && !routedTrafficSeen && end - System.nanoTime() > 0 && probe()) {
+        while (permits.working() && !routedTrafficSeen && end - System.nanoTime() > 0 && probe()) {
             probes++;
-            Thread.sleep(PROBE_INTERVAL.multipliedBy(streams.probeSpacing()));
+            Thread.sleep(PROBE_INTERVAL.multipliedBy(permits.probeSpacing()));
         }
         Thread.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
-        routedTrafficSeen = take(streams, replicaLag.get()) - probes >= WRITES_THAT_SPARE_THE_PROBE;
+        routedTrafficSeen = take(replicaLag.get()) - probes >= WRITES_THAT_SPARE_THE_PROBE;
     }
 
     /** While no chunk runs, so that the throttle knows how slow writes are by themselves. It does not wait. */
-    public void sampleSoFar(Streams streams) {
-        take(streams, Duration.ZERO);
+    public void sampleSoFar() {
+        take(Duration.ZERO);
     }
 
-    private synchronized long take(Streams streams, Duration replicaLag) {
+    private synchronized long take(Duration replicaLag) {
         long now = System.nanoTime();
         WriteLatency.Interval interval = latency.take((now - takenNanos) / 1e9);
         takenNanos = now;
         p99Millis = interval.percentileMillis(99);
-        streams.observe(interval, replicaLag);
+        permits.observe(interval, replicaLag);
         return interval.writes();
     }
 
@@ -54,9 +57,7 @@ public final class Sampler {
 
     private boolean probe() {
         long began = System.nanoTime();
-        try {
-            probe.run();
-        } catch (StoreException unreachable) {
+        if (!probe.getAsBoolean()) {
             return false;
         }
         latency.recordWhole(System.nanoTime() - began);

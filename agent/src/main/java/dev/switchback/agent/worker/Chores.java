@@ -1,7 +1,5 @@
 package dev.switchback.agent.worker;
 
-import dev.switchback.agent.throttle.Sampler;
-import dev.switchback.agent.throttle.Streams;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.stores.api.Watch;
@@ -10,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A worker's loops: one that looks at the store, others that act on what it saw, and what each is waiting for. */
@@ -82,25 +79,6 @@ public final class Chores implements AutoCloseable {
 
     public void every(Duration pause, String what, Trouble trouble, Loops.Task task) {
         loops.start(name + " " + what, new Signal(), pause, () -> trouble.watch(orders.get(), task));
-    }
-
-    public void feedThrottle(Sampler sampler, Streams streams, Supplier<Duration> replicaLag) {
-        feedThrottle(sampler, streams, replicaLag, () -> true);
-    }
-
-    /** While it is not {@code wanted}, which is asked again after each look, the owner calls {@link Sampler#sampleSoFar}. */
-    public void feedThrottle(Sampler sampler, Streams streams, Supplier<Duration> replicaLag, BooleanSupplier wanted) {
-        Loops.Task sample = () -> {
-            if (wanted.getAsBoolean()) {
-                sampler.sample(streams, replicaLag);
-            }
-        };
-        loops.start(
-                name + " throttle",
-                looked,
-                () -> wanted.getAsBoolean() ? Duration.ZERO : UNTIL_A_LOOK,
-                sample,
-                () -> {});
     }
 
     public boolean isResting() {

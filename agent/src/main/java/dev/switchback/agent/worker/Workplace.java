@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link ShardWorker} works on: an ordinary shard, or a link of a move. */
+/** What a {@link ShardTarget} works on: an ordinary shard, or a link of a move. */
 public interface Workplace extends Sessions {
 
     /**

@@ -38,6 +38,19 @@ public record ShardProgress(
         this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null, 0);
     }
 
+    public ShardProgress with(@Nullable ShadowFigures reads, long lost) {
+        return new ShardProgress(
+                totalRecords,
+                copiedRecords,
+                verifiedRecords,
+                recordsPerSecond,
+                writeP99Millis,
+                slowed,
+                waiting,
+                reads,
+                lost);
+    }
+
     public boolean waitsFor(String code) {
         return waiting != null && waiting.code().equals(code);
     }

@@ -39,7 +39,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
-class ShardWorkerTest {
+class ShardTargetTest {
     private static final Epoch FIRST = new Epoch(1);
     private static final Epoch SECOND = FIRST.next();
     private static final Layout OLD = layout(FIRST);
@@ -52,7 +52,7 @@ class ShardWorkerTest {
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
         shard.facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
         shard.diskFull = true;
-        try (ShardWorker worker = start(migrating(1))) {
+        try (ShardTarget worker = start(migrating(1))) {
             await("the failure is reported", () -> waiting(worker).equals(Optional.of("step_failed")));
 
             shard.diskFull = false;
@@ -63,7 +63,7 @@ class ShardWorkerTest {
 
     @Test
     void aReleaseIsNotReportedWhileTheAdoptionMayStillCommit() {
-        try (ShardWorker worker = start(orders(Stage.ADOPTING, FIRST, null))) {
+        try (ShardTarget worker = start(orders(Stage.ADOPTING, FIRST, null))) {
             shard.adoptionBegan.join();
             worker.obey(orders(Stage.RELEASING, SECOND, null));
             await("a look under the new orders has ended", () -> shard.looksWhileReleasing.get() >= 2);
@@ -79,7 +79,7 @@ class ShardWorkerTest {
     @Test
     void theClearingOfAMovesNewStoreEndsTheSessionsInItsWayOnceItIsToldTo() {
         shard.facts = facts(SECOND, null);
-        try (ShardWorker worker = start(removing(false))) {
+        try (ShardTarget worker = start(removing(false))) {
             await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
             assertThat(remnant.holders).isNotEmpty();
 
@@ -93,7 +93,7 @@ class ShardWorkerTest {
     void aHandoffStillSaysWhoIsInItsWayOnceAVerificationIsOrdered() {
         shard.facts = facts(FIRST, MirrorFacts.untouched(NEW.id()));
         shard.holders = List.of(new Holder(7, "3/1", "pid 7"));
-        try (ShardWorker worker = start(migrating(1))) {
+        try (ShardTarget worker = start(migrating(1))) {
             await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
 
             worker.obey(migrating(2));
@@ -150,8 +150,8 @@ class ShardWorkerTest {
                 cancelling);
     }
 
-    private ShardWorker start(DatasetOrders orders) {
-        return ShardWorker.start(
+    private ShardTarget start(DatasetOrders orders) {
+        return ShardTarget.start(
                 orders,
                 0,
                 new WholeShard(orders, 0, shard, (_, _) -> remnant, _ -> true, Optional::empty),
@@ -161,11 +161,11 @@ class ShardWorkerTest {
                 new Signal());
     }
 
-    private static Optional<String> waiting(ShardWorker worker) {
+    private static Optional<String> waiting(ShardTarget worker) {
         return worker.report().map(report -> report.progress().waiting()).map(Blocker::code);
     }
 
-    private static boolean isReleased(ShardWorker worker) {
+    private static boolean isReleased(ShardTarget worker) {
         return worker.report()
                 .filter(ShardReport::released)
                 .map(ShardReport::ordersEpoch)

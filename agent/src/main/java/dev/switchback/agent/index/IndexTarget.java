@@ -1,15 +1,14 @@
 package dev.switchback.agent.index;
 
 import dev.switchback.agent.throttle.Pace;
-import dev.switchback.agent.throttle.Rate;
-import dev.switchback.agent.throttle.Sampler;
-import dev.switchback.agent.throttle.Streams;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.Chores;
-import dev.switchback.agent.worker.PatientStep;
 import dev.switchback.agent.worker.Rest;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.agent.worker.Streams;
 import dev.switchback.agent.worker.Trouble;
+import dev.switchback.agent.worker.WorkTarget;
+import dev.switchback.agent.worker.Worker;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -20,6 +19,8 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Sessions;
+import dev.switchback.stores.api.Watch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The background work on one shard's part of an index, as loops that each start from a look, like a {@code ShardWorker}'s. */
-final class IndexWorker implements AutoCloseable {
+/** One shard's part of an index, as its {@link Worker} sees it. The first shard's also switches searches. */
+final class IndexTarget implements WorkTarget, AutoCloseable {
 
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
     private static final Duration LONGEST_TEND_INTERVAL = Duration.ofMillis(200);
@@ -45,13 +46,10 @@ final class IndexWorker implements AutoCloseable {
     private final int shard;
     private final Feed feed;
     private final String name;
-    private final Signal news;
     private final @Nullable IndexSwitch switcher;
-    private final Sampler sampler;
-    private final WriteLatency latency;
+    private final Worker worker;
     private final Chores chores;
     private final Streams streams;
-    private final Rate rate = new Rate();
     private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
     private final Map<LayoutId, IndexVitals> vitals = new ConcurrentHashMap<>();
     private final Trouble applying;
@@ -59,29 +57,22 @@ final class IndexWorker implements AutoCloseable {
     private @Nullable IndexOrders obeyed;
     private volatile @Nullable Sighting sighting;
 
-    IndexWorker(Index index, int shard, WriteLatency writes, Signal news) {
+    IndexTarget(Index index, int shard, WriteLatency writes, Signal news) {
         this.index = index;
         this.shard = shard;
         this.feed = index.feed(shard);
         this.name = index.orders().name() + "@" + shard;
-        this.news = news;
         this.switcher = shard == 0 ? new IndexSwitch(index, this::standing) : null;
-        this.latency = writes.fork();
-        this.streams = new Streams(latency.shared());
-        this.sampler = new Sampler(feed::probe, latency);
-        this.chores = new Chores(name, index::orders);
-        this.applying = chores.newTrouble();
-        this.filling = chores.newTrouble();
+        this.worker = new Worker(name, this, writes, news);
+        this.chores = worker.chores();
+        this.streams = worker.streams();
+        this.applying = worker.applying();
+        this.filling = worker.filling();
     }
 
-    IndexWorker start() {
-        chores.startLooking(this::look, () -> List.of(feed.watch()), news);
-        chores.afterEachLook("apply", applying, this::apply);
-        chores.afterEachLook("fill", filling, this::fill);
-        chores.afterEachLook("tend", chores.newTrouble(), this::tendPause, this::tend);
-        chores.every(AgentReport.INTERVAL, "tick", chores.newTrouble(), this::tick);
-        chores.feedThrottle(
-                sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO), this::mayRunChunks);
+    IndexTarget start() {
+        worker.start();
+        chores.every(AgentReport.INTERVAL, "tick", chores.newTrouble(), worker::tick);
         chores.afterEachLook("suspend", chores.newTrouble(), this::takeSuspensions);
         if (switcher != null) {
             chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
@@ -131,15 +122,12 @@ final class IndexWorker implements AutoCloseable {
                 .or(chores::trouble)
                 .or(() -> Optional.ofNullable(switcher).flatMap(IndexSwitch::failingAliases))
                 .orElse(null);
-        ShardProgress progress = new ShardProgress(
+        ShardProgress progress = worker.progress(
                 counted.map(Feed.Progress::totalRecords).orElse(0L),
                 counted.map(Feed.Progress::copiedRecords).orElse(0L),
                 counted.filter(each -> each.round() == round)
                         .map(Feed.Progress::verifiedRecords)
                         .orElse(0L),
-                streams.working() ? rate.perSecond() : 0,
-                sampler.p99Millis(),
-                streams.slowed().orElse(null),
                 waiting);
         return Optional.of(
                 last == null || blind.isPresent()
@@ -153,7 +141,8 @@ final class IndexWorker implements AutoCloseable {
                                 progress));
     }
 
-    private Optional<Rest.Settled> look() {
+    @Override
+    public Optional<Rest.Settled> look() {
         IndexOrders orders = index.orders();
         Route serving = switcher == null ? null : switcher.serving();
         List<LayoutId> removed = switcher == null ? List.of() : switcher.removed(orders);
@@ -166,13 +155,10 @@ final class IndexWorker implements AutoCloseable {
                 removed,
                 conditions(seen));
         sighting = new Sighting(orders.epoch(), seen, facts);
-        rate.observe(seen.layouts().stream()
+        worker.count(seen.layouts().stream()
                 .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
                 .sum());
-        chores.looked();
-        if (before == null || !before.facts().equals(facts)) {
-            news.raise();
-        }
+        worker.looked(before == null || !before.facts().equals(facts));
         return isSettled(seen, facts) && isWell()
                 ? Optional.of(new Rest.Settled(List.of(orders, facts), BACKSTOP))
                 : Optional.empty();
@@ -215,22 +201,54 @@ final class IndexWorker implements AutoCloseable {
         return watch == null ? IndexWatch.Standing.UNSURE : watch.standing();
     }
 
-    /** Stands in for the looks while they rest. */
-    private void tick() {
-        if (chores.isResting() && !isWell()) {
-            chores.lookNow();
-        }
-        if (!mayRunChunks()) {
-            sampler.sampleSoFar(streams);
-        }
+    @Override
+    public IndexOrders asked() {
+        return index.orders();
     }
 
-    private boolean mayRunChunks() {
-        return streams.working() || !chores.isResting();
+    @Override
+    public List<Watch> watches() {
+        return List.of(feed.watch());
+    }
+
+    @Override
+    public boolean callsForLook() {
+        return !isWell();
+    }
+
+    @Override
+    public boolean hasLayoutToFill() {
+        return !index.orders().attached().isEmpty();
+    }
+
+    @Override
+    public Duration fillInterval() {
+        return chores.isResting() ? Chores.UNTIL_A_LOOK : AgentReport.INTERVAL;
+    }
+
+    @Override
+    public Sessions sessions() {
+        return feed.sessions();
+    }
+
+    @Override
+    public boolean mayCancel() {
+        return false;
+    }
+
+    @Override
+    public void probe() {
+        feed.probe();
+    }
+
+    @Override
+    public Duration replicaLag() {
+        return seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO);
     }
 
     /** It grows for as long as the outbox has held nothing but what routed writes brought with them. */
-    private Duration tendPause() {
+    @Override
+    public Duration tendInterval() {
         Duration quiet = index.couriers(shard)
                 .map(IndexCourier::quiet)
                 .min(Duration::compareTo)
@@ -254,7 +272,8 @@ final class IndexWorker implements AutoCloseable {
         index.couriers(shard).forEach(IndexCourier::takeSuspension);
     }
 
-    private void apply() throws InterruptedException {
+    @Override
+    public void apply() throws InterruptedException {
         IndexOrders orders = index.orders();
         Feed.Seen seen = seen().orElse(null);
         if (seen == null
@@ -268,14 +287,15 @@ final class IndexWorker implements AutoCloseable {
                 .filter(layout -> progressOf(seen, layout).isEmpty()
                         && !orders.suspends(layout.layout().id()))
                 .forEach(layout -> index.create(layout.layout()));
-        patiently(
+        worker.patiently(
                 applying,
                 () -> !chores.closed() && index.orders().epoch().equals(orders.epoch()),
                 attempt -> feed.apply(orders, attempt));
         chores.awaitFreshLook();
     }
 
-    private void fill() throws InterruptedException {
+    @Override
+    public void fill() throws InterruptedException {
         Feed.Seen seen = seen().orElse(null);
         IndexOrders.Attached due = seen == null ? null : due(seen).orElse(null);
         if (seen == null || due == null) {
@@ -296,7 +316,7 @@ final class IndexWorker implements AutoCloseable {
                     filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
                     wanted);
         } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
-            patiently(filling, wanted, feed.verification(layout)::armTriggers);
+            worker.patiently(filling, wanted, feed.verification(layout)::armTriggers);
             if (!index.sources().changed(layout).join().isEmpty()) {
                 return;
             }
@@ -337,12 +357,9 @@ final class IndexWorker implements AutoCloseable {
                 .findFirst();
     }
 
-    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
-        new PatientStep(feed.sessions(), trouble::waitFor, wanted, () -> false).run(step);
-    }
-
     /** Settles what plain SQL has written, and what a writer or an agent left behind when it crashed. */
-    private void tend() {
+    @Override
+    public void tend() {
         List<IndexCourier> couriers = index.couriers(shard).toList();
         IndexCourier.drainAll(couriers.stream(), AgentReport.INTERVAL)
                 .exceptionally(_ -> null)
@@ -395,8 +412,7 @@ final class IndexWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        chores.close();
+        worker.close();
         keepWatches();
-        latency.close();
     }
 }

@@ -1,9 +1,6 @@
 package dev.switchback.agent.worker;
 
 import dev.switchback.agent.throttle.Pace;
-import dev.switchback.agent.throttle.Rate;
-import dev.switchback.agent.throttle.Sampler;
-import dev.switchback.agent.throttle.Streams;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.Workplace.Sighting;
 import dev.switchback.protocol.Blocker;
@@ -18,6 +15,7 @@ import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
 import java.util.List;
@@ -27,11 +25,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The background work on one shard or link, as loops that share only the orders and the latest look: they look, apply orders,
- * copy and verify, build constraints, tend, and feed the throttle. None remembers a step; each starts from a look.
- */
-public final class ShardWorker implements AutoCloseable {
+/** A shard or a link of a move, as its {@link Worker} sees it. It also builds constraints. */
+public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     /** For what no watch notices, such as a change to our own tables by hand. */
     private static final Duration BACKSTOP = Duration.ofMinutes(5);
@@ -39,18 +34,17 @@ public final class ShardWorker implements AutoCloseable {
     /** A migration's looks also read the user's rows, for what would hold up its contract. */
     private static final Duration BACKSTOP_IN_A_MIGRATION = Duration.ofSeconds(10);
 
-    /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
-    private record Asked(Epoch epoch, long verifyRound) {}
+    /** As {@link WorkTarget#asked}. */
+    public record Asked(Epoch epoch, long verifyRound) {}
 
     private final int index;
     private final Workplace shard;
     private final Mirror mirror;
-    private final Sampler sampler;
     private final ShadowReads shadowReads;
-    private final Signal news;
+    private final Function<DatasetOrders, List<Watch>> watches;
+    private final Worker worker;
     private final Chores chores;
     private final Streams streams;
-    private final Rate rate = new Rate();
 
     private final AtomicBoolean callFailed = new AtomicBoolean();
     private final Trouble applying;
@@ -66,29 +60,7 @@ public final class ShardWorker implements AutoCloseable {
     /** The round of the orders that the sighting was made under. An earlier look cannot tell that an amendment is due. */
     private volatile long sightedRound;
 
-    private ShardWorker(
-            DatasetOrders orders,
-            int index,
-            Workplace shard,
-            WriteLatency latency,
-            ShadowReads shadowReads,
-            Signal news) {
-        this.orders = orders;
-        this.index = index;
-        this.shard = shard;
-        this.mirror = shard.mirror();
-        this.streams = new Streams(latency.shared());
-        this.sampler = new Sampler(shard::probe, latency);
-        this.shadowReads = shadowReads;
-        this.news = news;
-        chores = new Chores(name(), this::asked);
-        applying = chores.newTrouble();
-        tending = chores.newTrouble();
-        filling = chores.newTrouble();
-        building = chores.newTrouble();
-    }
-
-    public static ShardWorker start(
+    private ShardTarget(
             DatasetOrders orders,
             int index,
             Workplace shard,
@@ -96,39 +68,85 @@ public final class ShardWorker implements AutoCloseable {
             ShadowReads shadowReads,
             Function<DatasetOrders, List<Watch>> watches,
             Signal news) {
-        ShardWorker worker = new ShardWorker(orders, index, shard, latency, shadowReads, news);
-        worker.limitStreams();
-        worker.startLoops(watches);
-        return worker;
+        this.orders = orders;
+        this.index = index;
+        this.shard = shard;
+        this.mirror = shard.mirror();
+        this.shadowReads = shadowReads;
+        this.watches = watches;
+        worker = new Worker(name(), this, latency, news);
+        chores = worker.chores();
+        streams = worker.streams();
+        applying = worker.applying();
+        filling = worker.filling();
+        tending = worker.tending();
+        building = chores.newTrouble();
     }
 
-    private void startLoops(Function<DatasetOrders, List<Watch>> watches) {
-        chores.startLooking(this::look, () -> watches.apply(orders), news);
-        chores.afterEachLook("apply", applying, this::apply);
-        chores.afterEachLook(
-                "fill",
-                filling,
-                () -> orders.migration() == null ? Chores.UNTIL_A_LOOK : AgentReport.INTERVAL,
-                this::fill);
-        chores.afterEachLook("build", building, this::build);
-        chores.afterEachLook("tend", tending, shard::tendInterval, this::tend);
-        chores.feedThrottle(
-                sampler, streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO), this::mayRunChunks);
+    public static ShardTarget start(
+            DatasetOrders orders,
+            int index,
+            Workplace shard,
+            WriteLatency latency,
+            ShadowReads shadowReads,
+            Function<DatasetOrders, List<Watch>> watches,
+            Signal news) {
+        ShardTarget target = new ShardTarget(orders, index, shard, latency, shadowReads, watches, news);
+        target.limitStreams();
+        target.worker.start();
+        target.chores.afterEachLook("build", target.building, target::build);
+        return target;
     }
 
-    private boolean mayRunChunks() {
-        return streams.working() || (orders.migration() != null && !chores.isResting());
-    }
-
-    /** To be called a few times a second. It does not wait. */
+    /** As {@link Worker#tick}. */
     public void tick() {
-        if (chores.isResting()
-                && (callFailed.getAndSet(false) || shard.trouble().isPresent())) {
-            chores.lookNow();
-        }
-        if (!mayRunChunks()) {
-            sampler.sampleSoFar(streams);
-        }
+        worker.tick();
+    }
+
+    @Override
+    public List<Watch> watches() {
+        return watches.apply(orders);
+    }
+
+    @Override
+    public boolean callsForLook() {
+        return callFailed.getAndSet(false) || shard.trouble().isPresent();
+    }
+
+    @Override
+    public boolean hasLayoutToFill() {
+        return orders.migration() != null;
+    }
+
+    /** Shadow reads go on while the looks rest. */
+    @Override
+    public Duration fillInterval() {
+        return hasLayoutToFill() ? AgentReport.INTERVAL : Chores.UNTIL_A_LOOK;
+    }
+
+    @Override
+    public Duration tendInterval() {
+        return shard.tendInterval();
+    }
+
+    @Override
+    public Sessions sessions() {
+        return shard;
+    }
+
+    @Override
+    public boolean mayCancel() {
+        return orders.allowCancelling();
+    }
+
+    @Override
+    public void probe() {
+        shard.probe();
+    }
+
+    @Override
+    public Duration replicaLag() {
+        return latest().map(Look::replicaLag).orElse(Duration.ZERO);
     }
 
     /** A routed call has met something that a look may have to mend or tell of. */
@@ -170,16 +188,12 @@ public final class ShardWorker implements AutoCloseable {
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
         Optional<Look> counted = Optional.ofNullable(lastLook);
-        ShardProgress progress = new ShardProgress(
-                counted.map(Look::totalRecords).orElse(0L),
-                counted.map(Look::copiedRecords).orElse(0L),
-                counted.map(Look::verifiedRecords).orElse(0L),
-                streams.working() ? rate.perSecond() : 0,
-                sampler.p99Millis(),
-                streams.slowed().orElse(null),
-                waiting,
-                shadowReads.figures(orders).orElse(null),
-                shard.lostCommits());
+        ShardProgress progress = worker.progress(
+                        counted.map(Look::totalRecords).orElse(0L),
+                        counted.map(Look::copiedRecords).orElse(0L),
+                        counted.map(Look::verifiedRecords).orElse(0L),
+                        waiting)
+                .with(shadowReads.figures(orders).orElse(null), shard.lostCommits());
         return Optional.of(new ShardReport(
                 orders.name(),
                 index,
@@ -199,7 +213,8 @@ public final class ShardWorker implements AutoCloseable {
                         orders.shards().get(index).readmit() && blocker.code().equals("held_up"));
     }
 
-    private Optional<Rest.Settled> look() {
+    @Override
+    public Optional<Rest.Settled> look() {
         DatasetOrders current = orders;
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
@@ -214,12 +229,9 @@ public final class ShardWorker implements AutoCloseable {
         look.ifPresent(found -> {
             lastLook = found;
             MirrorFacts mirrored = found.facts().mirror();
-            rate.observe(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
+            worker.count(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
-        chores.looked();
-        if (!look.map(Look::facts).equals(before)) {
-            news.raise();
-        }
+        worker.looked(!look.map(Look::facts).equals(before));
         return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
                 .map(found -> new Rest.Settled(
                         List.of(current, found.facts()),
@@ -248,7 +260,8 @@ public final class ShardWorker implements AutoCloseable {
                 && !streams.working();
     }
 
-    private void apply() throws InterruptedException {
+    @Override
+    public void apply() throws InterruptedException {
         DatasetOrders current = orders;
         Epoch epoch = current.shards().get(index).epoch();
         Sighting seen = sighting;
@@ -258,7 +271,7 @@ public final class ShardWorker implements AutoCloseable {
             try {
                 // A step that went on under earlier orders could not say who is in its way, so it begins again.
                 BooleanSupplier wanted = () -> asked().epoch().equals(epoch) && applying.isUnder(asked());
-                patiently(applying, wanted, attempt -> shard.apply(current, attempt));
+                worker.patiently(applying, wanted, attempt -> shard.apply(current, attempt));
             } finally {
                 adopting = false;
             }
@@ -266,7 +279,8 @@ public final class ShardWorker implements AutoCloseable {
         }
     }
 
-    private void fill() throws InterruptedException {
+    @Override
+    public void fill() throws InterruptedException {
         DatasetOrders current = orders;
         MigrationOrders migration = current.migration();
         if (migration == null || sightedRound != migration.verifyRound()) {
@@ -277,7 +291,7 @@ public final class ShardWorker implements AutoCloseable {
         if (look != null && facts != null && look.outdated()) {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
-                patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
+                worker.patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
                 chores.awaitFreshLook();
             }
             return;
@@ -289,14 +303,14 @@ public final class ShardWorker implements AutoCloseable {
                 () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound() && !isSuspended();
         if (!facts.copied()) {
             mirror.divide();
-            patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
             Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
             // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
             streams.run(name(), work, filling.following(mirror::copy), mirror::verify, wanted);
         } else if (!look.attached()) {
-            patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
+            worker.patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
         } else if (facts.verifiedRound() < migration.verifyRound()) {
-            patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
             streams.run(name(), Pace.Work.VERIFY, filling.following(mirror::verify), wanted);
             mirror.finishRound();
         } else {
@@ -318,7 +332,8 @@ public final class ShardWorker implements AutoCloseable {
         }
     }
 
-    private void tend() throws InterruptedException {
+    @Override
+    public void tend() throws InterruptedException {
         shard.tend(orders, latest(), tending::waitFor);
     }
 
@@ -346,16 +361,12 @@ public final class ShardWorker implements AutoCloseable {
                 && !migration.paused();
     }
 
-    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
-        BooleanSupplier mayCancel = () -> trouble.equals(applying) && orders.allowCancelling();
-        new PatientStep(shard, trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel).run(step);
-    }
-
     private Optional<Look> latest() {
         return Optional.ofNullable(sighting).flatMap(Sighting::look);
     }
 
-    private Asked asked() {
+    @Override
+    public Asked asked() {
         DatasetOrders current = orders;
         return new Asked(
                 current.shards().get(index).epoch(),
@@ -368,6 +379,6 @@ public final class ShardWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        chores.close();
+        worker.close();
     }
 }

@@ -1,0 +1,138 @@
+package dev.switchback.agent.worker;
+
+import dev.switchback.agent.throttle.Permits;
+import dev.switchback.agent.throttle.Rate;
+import dev.switchback.agent.throttle.Sampler;
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background work on one {@link WorkTarget}, as loops that share only the orders and the latest look: they look, apply
+ * orders, copy and verify, tend, and feed the throttle. A target adds loops of its own to the {@link #chores}.
+ */
+public final class Worker implements AutoCloseable {
+    private final WorkTarget target;
+    private final Signal news;
+    private final Chores chores;
+    private final Trouble applying;
+    private final Trouble tending;
+    private final Trouble filling;
+    private final WriteLatency latency;
+    private final Permits permits;
+    private final Sampler sampler;
+    private final Streams streams;
+    private final Rate rate = new Rate();
+
+    /** It asks nothing of the target before {@link #start}. */
+    public Worker(String name, WorkTarget target, WriteLatency writes, Signal news) {
+        this.target = target;
+        this.news = news;
+        chores = new Chores(name, target::asked);
+        applying = chores.newTrouble();
+        tending = chores.newTrouble();
+        filling = chores.newTrouble();
+        latency = writes.fork();
+        permits = new Permits(latency.shared());
+        sampler = new Sampler(this::probe, latency, permits);
+        streams = new Streams(permits);
+    }
+
+    public void start() {
+        chores.startLooking(target::look, target::watches, news);
+        chores.afterEachLook("apply", applying, target::apply);
+        chores.afterEachLook("fill", filling, target::fillInterval, target::fill);
+        chores.afterEachLook("tend", tending, target::tendInterval, target::tend);
+        chores.afterEachLook(
+                "throttle", chores.newTrouble(), () -> mayRunChunks() ? Duration.ZERO : Chores.UNTIL_A_LOOK, () -> {
+                    if (mayRunChunks()) {
+                        sampler.sample(target::replicaLag);
+                    }
+                });
+    }
+
+    /** Stands in for the loops while they rest. To be called a few times a second. It does not wait. */
+    public void tick() {
+        if (chores.isResting() && target.callsForLook()) {
+            chores.lookNow();
+        }
+        if (!mayRunChunks()) {
+            sampler.sampleSoFar();
+        }
+    }
+
+    private boolean mayRunChunks() {
+        return streams.working() || (target.hasLayoutToFill() && !chores.isResting());
+    }
+
+    private boolean probe() {
+        try {
+            target.probe();
+            return true;
+        } catch (StoreException unreachable) {
+            return false;
+        }
+    }
+
+    /** Wakes the loops after a look, and has it reported at once if its facts have {@code changed}. */
+    public void looked(boolean changed) {
+        chores.looked();
+        if (changed) {
+            news.raise();
+        }
+    }
+
+    /** Takes the records that the work has passed so far, whose growth is reported as its speed. */
+    public void count(long records) {
+        rate.observe(records);
+    }
+
+    /** The target's counts, with how fast the work goes and what slows it. */
+    public ShardProgress progress(long total, long copied, long verified, @Nullable Blocker waiting) {
+        return new ShardProgress(
+                total,
+                copied,
+                verified,
+                streams.working() ? rate.perSecond() : 0,
+                sampler.p99Millis(),
+                permits.slowed().orElse(null),
+                waiting);
+    }
+
+    /** Runs a step that needs a lock, for the loop whose trouble is given. */
+    public void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
+        BooleanSupplier mayCancel = () -> trouble.equals(applying) && target.mayCancel();
+        new PatientStep(target.sessions(), trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel)
+                .run(step);
+    }
+
+    public Chores chores() {
+        return chores;
+    }
+
+    public Streams streams() {
+        return streams;
+    }
+
+    public Trouble applying() {
+        return applying;
+    }
+
+    public Trouble tending() {
+        return tending;
+    }
+
+    public Trouble filling() {
+        return filling;
+    }
+
+    @Override
+    public void close() {
+        chores.close();
+        latency.close();
+    }
+}
