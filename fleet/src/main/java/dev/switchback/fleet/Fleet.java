@@ -11,6 +11,12 @@ import java.util.Optional;
 
 /** Starts, describes and stops the fleet in a folder. Every call is safe to repeat. */
 public final class Fleet {
+    /** A system property: the folder of another build, with its jars in {@code cli/}, that the nodes are to run. */
+    public static final String NODES_BUILD = "switchback.fleet.build";
+
+    /** A system property that the tests set, whose fleets should be cheap to start. */
+    static final String SHORT_LIVED = "switchback.fleet.shortLived";
+
     private Fleet() {}
 
     /**

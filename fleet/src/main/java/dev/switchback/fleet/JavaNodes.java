@@ -3,9 +3,11 @@ package dev.switchback.fleet;
 import dev.switchback.fleet.Member.Role;
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,9 +19,6 @@ final class JavaNodes implements Launcher {
 
     /** With fewer, seven nodes' optimising compilers take a third of the machine for minutes, and requests time out. */
     private static final int FEWEST_CORES_TO_OPTIMISE = 5;
-
-    /** The tests set this property. Their nodes end before the optimising compiler has paid for its work. */
-    private static final String SHORT_LIVED = "switchback.fleet.shortLived";
 
     /** The same as in bin/setup.sh, which gives the reason. */
     private static final List<String> STEADY_CODE = List.of(
@@ -49,7 +48,7 @@ final class JavaNodes implements Launcher {
         if (node.role() == Role.CONTROLLER) {
             words.addAll(List.of("--data", folder.data(node.name()).toString(), "--peers", raftPeers()));
         }
-        if (node.role() == Role.ROUTER && !node.lacksSqlPort()) {
+        if (node.role() == Role.ROUTER && !node.lacksSqlPort() && buildHasSqlPort()) {
             words.addAll(List.of("--sql-listen", node.secondAddress()));
         }
         if (node.role() == Role.AGENT && !shardsNear(node).isEmpty()) {
@@ -98,7 +97,8 @@ final class JavaNodes implements Launcher {
                                 "-XX:ParallelGCThreads=4");
                     default -> List.of("-Xms64m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
                 });
-        if (Boolean.getBoolean(SHORT_LIVED) || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
+        if (Boolean.getBoolean(Fleet.SHORT_LIVED)
+                || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role == Role.AGENT) {
             options.addAll(STEADY_CODE);
@@ -106,12 +106,26 @@ final class JavaNodes implements Launcher {
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))
+                .map(own -> otherBuild()
+                        .map(build -> "-XX:AOTCache=" + build + "/classes.aot")
+                        .orElse(own))
                 .forEach(options::add);
         return options;
     }
 
+    private static Optional<String> otherBuild() {
+        return Optional.ofNullable(System.getProperty(Fleet.NODES_BUILD));
+    }
+
+    private static boolean buildHasSqlPort() {
+        return otherBuild()
+                .map(build -> Files.exists(Path.of(build, "cli", "switchback-pgwire.jar")))
+                .orElse(true);
+    }
+
     private static String classPath() {
-        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        String entries = otherBuild().map(build -> build + "/cli/*").orElse(System.getProperty("java.class.path"));
+        return Stream.of(entries.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }

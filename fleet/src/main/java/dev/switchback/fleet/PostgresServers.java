@@ -97,8 +97,8 @@ final class PostgresServers implements Launcher {
                         "--encoding=UTF8",
                         "--locale=C",
                         "--lc-ctype=C.UTF-8",
-                        // Commits wait while the server makes a new WAL file, which at 16 MB can take 50 ms.
-                        "--wal-segsize=2",
+                        // Tests make hundreds of servers, few of which would fill a file of the usual size.
+                        "--wal-segsize=" + (Boolean.getBoolean(Fleet.SHORT_LIVED) ? 2 : 16),
                         "--no-sync"),
                 "");
         Files.writeString(data.resolve("pg_hba.conf"), """

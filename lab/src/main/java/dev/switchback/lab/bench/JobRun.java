@@ -5,8 +5,10 @@ import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.Traffic;
 import dev.switchback.lab.load.Waiting;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -21,6 +23,7 @@ record JobRun(
         Figures migrating,
         Figures handovers,
         Figures job,
+        Map<String, Long> slowWrites,
         long failed,
         int violations) {
     private static final List<String> STEPS = List.of("start", "cutover", "rollback", "verify", "contract");
@@ -36,17 +39,27 @@ record JobRun(
         return of(load, verified, step -> !Steps.OUTAGE.contains(step), Setup.show(job.check(Layouts.NEW), load));
     }
 
+    /** Ends a job that has only been verified, and checks the history. */
+    static JobRun endAtVerified(Steps job, Steps.Verified verified) {
+        Race.show(verified);
+        return of(job.load(), verified, _ -> true, Setup.show(job.check(Layouts.BOTH), job.load()));
+    }
+
     /** {@code undisturbed} picks the steps in which no request should fail. */
-    static JobRun of(Load load, Steps.Verified verified, Predicate<String> undisturbed, int violations) {
+    static JobRun of(Traffic load, Steps.Verified verified, Predicate<String> undisturbed, int violations) {
         Stream.concat(Stream.of(Setup.BEFORE), STEPS.stream())
+                .filter(step -> load.figures(step::equals).writes() > 0)
                 .forEach(step -> Bench.progress(
                         "  %-8s %s".formatted(step, load.figures(step::equals).summary())));
+        Map<String, Long> slow = SlowWrites.byStep(load, verified);
+        Bench.progress("  writes over 20 ms: %s; most at %s".formatted(slow, SlowWrites.bursts(load, verified)));
         return new JobRun(
                 verified,
                 load.figures(Setup.BEFORE::equals),
                 load.figures("start"::equals),
                 load.figures(Steps.HANDOVERS::contains),
                 load.figures(STEPS::contains),
+                slow,
                 load.figures(undisturbed.and(step -> !step.startsWith(Climb.STEP)))
                         .failed(),
                 violations);

@@ -83,6 +83,9 @@ final class MoveScenario implements Callable<Integer> {
             Usage usage = new Usage(rig.fleet().processes());
             Steps.Verified verified = race.start(setup, job, new Commentary());
             Bench.progress("  busy cores: " + usage.cores());
+            if (race.endsAtVerified()) {
+                return new Ours(JobRun.endAtVerified(job, verified), bytes, Double.NaN, 0);
+            }
             Race.thereAndBack(job, verified);
             job.checkpoint(Layouts.BOTH);
 

@@ -1,9 +1,9 @@
 package dev.switchback.lab.bench;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.lab.job.Job;
+import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
-import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.Traffic;
 import java.util.function.LongSupplier;
 
 /** One run of a peer, under the same load as the main job. With a violation it has no time. */
@@ -14,8 +14,8 @@ record PeerRun(double seconds, Figures migrating, long violations) {
      * @param migration gives the number of records that its own compare found to differ
      * @param catchUp waits for what a peer that mirrors asynchronously still owes, once the load has stopped
      */
-    static PeerRun of(Setup setup, Job job, LongSupplier migration, Runnable catchUp) {
-        Load load = job.load();
+    static PeerRun of(Setup setup, Steps job, LongSupplier migration, Runnable catchUp) {
+        Traffic load = job.load();
         setup.warmUp(job);
         load.mark("peer");
         long start = System.nanoTime();

@@ -24,6 +24,11 @@ final class Race {
         LIMIT
     }
 
+    enum End {
+        VERIFIED,
+        CONTRACTED
+    }
+
     enum Feedback {
         ON,
         OFF
@@ -41,6 +46,12 @@ final class Race {
     @Option(names = "--only", split = ",", paramLabel = "switchback|peer|limit", description = "Run only these sides.")
     private List<Side> only = new ArrayList<>();
 
+    @Option(
+            names = "--until",
+            paramLabel = "verified|contracted",
+            description = "Where a split or a move ends. Default: contracted.")
+    private End until = End.CONTRACTED;
+
     private final int recordsPerWrite;
 
     Race() {
@@ -50,6 +61,10 @@ final class Race {
     /** With another ratio than that of tables. */
     Race(int recordsPerWrite) {
         this.recordsPerWrite = recordsPerWrite;
+    }
+
+    boolean endsAtVerified() {
+        return until == End.VERIFIED;
     }
 
     boolean runs(Side side) {
@@ -94,9 +109,13 @@ final class Race {
         return ratio ? job.startPaced(pace, flags, watcher) : job.start(flags, watcher);
     }
 
+    static void show(Steps.Verified verified) {
+        Bench.progress("  first chunk after %.2f s, copied after %.2f s, verified after %.2f s"
+                .formatted(verified.firstChunkSeconds(), verified.copySeconds(), verified.seconds()));
+    }
+
     static void thereAndBack(Steps job, Steps.Verified verified) {
-        Bench.progress(
-                "  copied after %.2f s, verified after %.2f s".formatted(verified.copySeconds(), verified.seconds()));
+        show(verified);
         for (String verb : List.of("cutover", "rollback", "cutover")) {
             job.step(verb);
             Waiting.sleep(BETWEEN_STEPS);

@@ -53,15 +53,7 @@ final class Report {
             job(ours);
         }
         if (!peers.isEmpty()) {
-            put("peer", peer)
-                    .cost("peer_seconds", peers, PeerRun::seconds)
-                    .cost("peer_write_p99_ms", peers, run -> run.migrating().writeP99())
-                    .put(
-                            "peer_p99_held",
-                            peers.stream().allMatch(run -> run.migrating().heldTarget()))
-                    .put(
-                            "peer_violations",
-                            peers.stream().mapToLong(PeerRun::violations).sum());
+            put("peer", peer).peer("peer", peers);
         }
         if (!limits.isEmpty()) {
             cost("limit_seconds", limits, Double::doubleValue);
@@ -75,8 +67,30 @@ final class Report {
         return this;
     }
 
+    Report peer(String name, List<PeerRun> runs) {
+        return cost(name + "_seconds", runs, PeerRun::seconds)
+                .cost(name + "_write_p99_ms", runs, run -> run.migrating().writeP99())
+                .put(
+                        name + "_p99_held",
+                        runs.stream().allMatch(run -> run.migrating().heldTarget()))
+                .put(
+                        name + "_violations",
+                        runs.stream().mapToLong(PeerRun::violations).sum());
+    }
+
     Report job(List<JobRun> ours) {
+        Map<String, Long> slowWrites = new LinkedHashMap<>();
+        for (String step : ours.getFirst().slowWrites().keySet()) {
+            slowWrites.put(step, Math.round(median(ours, run -> run.slowWrites().getOrDefault(step, 0L))));
+        }
         return cost("seconds_to_verified", ours, JobRun::seconds)
+                .cost("seconds_to_first_chunk", ours, run -> run.verified().firstChunkSeconds())
+                .put("slow_writes", slowWrites)
+                .put(
+                        "runs_held",
+                        ours.stream()
+                                .filter(run -> run.migrating().heldTarget())
+                                .count())
                 .cost("seconds_to_copied", ours, run -> run.verified().copySeconds())
                 .gain(
                         "applied_writes_per_second",

@@ -3,14 +3,16 @@ package dev.switchback.lab.bench;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.job.Steps;
-import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.Traffic;
 import dev.switchback.lab.load.Waiting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -19,6 +21,11 @@ final class Setup {
     static final String BEFORE = "before";
 
     private static final int SHOWN_VIOLATIONS = 20;
+
+    /** More than any side's copy writes for a record, and than two minutes of load write for each write a second. */
+    private static final long WAL_BYTES_PER_RECORD = 2300;
+
+    private static final long WAL_BYTES_PER_RATE = 150_000;
 
     @Option(names = "--records", converter = Positive.class, description = "Employees. Default: ${DEFAULT-VALUE}.")
     int records = 700_000;
@@ -53,6 +60,16 @@ final class Setup {
     @Option(names = "--keep", description = "Keep each stopped fleet's folder, with its logs.")
     boolean keep;
 
+    @Option(names = "--young", description = "Give the servers no WAL files to recycle.")
+    boolean young;
+
+    @Option(
+            names = "--programs",
+            paramLabel = "CHECKOUT",
+            converter = OtherBuild.OfCheckout.class,
+            description = "Time the nodes and the command of another checkout, which must be built.")
+    private @Nullable OtherBuild programs;
+
     static final class Positive implements CommandLine.ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
@@ -86,12 +103,23 @@ final class Setup {
     }
 
     Rig rig(int run, Employees.Shape shape, Map<String, Integer> extraStores) {
-        return Rig.up(
-                new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape), keep);
+        return up(new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape));
     }
 
     Rig rigWithSearch(int run) {
-        return Rig.up(new FleetSpec(shards, routers, agents, Map.of(), true), new Employees(records, seed + run), keep);
+        return up(new FleetSpec(shards, routers, agents, Map.of(), true), new Employees(records, seed + run));
+    }
+
+    private Rig up(FleetSpec spec, Employees employees) {
+        if (programs != null) {
+            programs.useForNodes();
+        }
+        Rig rig = Rig.up(spec, employees, keep);
+        rig.use(programs == null ? Operator.Program.THIS_BUILD : programs);
+        if (!young) {
+            WalFiles.lay(rig, records * WAL_BYTES_PER_RECORD + rate * WAL_BYTES_PER_RATE);
+        }
+        return rig;
     }
 
     /** Runs the load until the JVMs have compiled its path, then for half as long as the step {@link #BEFORE}. */
@@ -114,11 +142,12 @@ final class Setup {
                 .put("cores", Runtime.getRuntime().availableProcessors())
                 .put("shards", shards)
                 .put("routers", routers)
-                .put("records", records);
+                .put("records", records)
+                .put("young", young);
     }
 
     /** Shows what went wrong in a run, and gives the number of violations. */
-    static int show(List<Violation> violations, Load load) {
+    static int show(List<Violation> violations, Traffic load) {
         violations.stream().limit(SHOWN_VIOLATIONS).forEach(violation -> Bench.progress("  VIOLATION " + violation));
         load.failures()
                 .forEach((reason, count) -> Bench.progress("  %,d requests failed in %s".formatted(count, reason)));

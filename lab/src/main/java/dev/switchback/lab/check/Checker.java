@@ -38,13 +38,7 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
                 .flatMap(Function.identity())
                 .reduce(0, Math::max);
 
-        List<Violation> violations = new ArrayList<>();
-        for (Snapshot snapshot : snapshots) {
-            for (long key : snapshot.unequalKeys()) {
-                violations.add(Violation.ofKey(
-                        Promise.P1, key, "at '" + snapshot.step() + "' its layouts differed, or it had a stray row"));
-            }
-        }
+        List<Violation> violations = new ArrayList<>(unequalLayouts(snapshots).toList());
         violations.addAll(IntStream.rangeClosed(1, lastKey)
                 .parallel()
                 .mapToObj(key -> Register.check(
@@ -69,6 +63,15 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
                 .flatMap(List::stream)
                 .toList());
         return violations;
+    }
+
+    static Stream<Violation> unequalLayouts(List<Snapshot> snapshots) {
+        return snapshots.stream()
+                .flatMap(snapshot -> snapshot.unequalKeys().stream()
+                        .map(key -> Violation.ofKey(
+                                Promise.P1,
+                                key,
+                                "at '" + snapshot.step() + "' its layouts differed, or it had a stray row")));
     }
 
     /** In a move, that of the links. */

@@ -31,9 +31,13 @@ public final class Job extends Steps {
     }
 
     private static Job adopt(Rig rig, String plan, Stores stores) {
-        Operator operator = new Operator(rig.fleetFolder());
+        return new Job(rig, adoptEmployees(rig), Load.start(rig.fleet(), rig.employees(), 0, stores), plan);
+    }
+
+    static Operator adoptEmployees(Rig rig) {
+        Operator operator = rig.operator();
         operator.run("adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")), "--wait");
-        return new Job(rig, operator, Load.start(rig.fleet(), rig.employees(), 0, stores), plan);
+        return operator;
     }
 
     @Override

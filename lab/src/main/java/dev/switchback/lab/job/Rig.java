@@ -26,6 +26,7 @@ public final class Rig implements AutoCloseable {
     private final Employees employees;
     private final boolean keepFolder;
     private final Thread onExit = new Thread(this::takeDown);
+    private Operator.Program program = Operator.Program.THIS_BUILD;
 
     private Rig(Path folder, Employees employees, boolean keepFolder) {
         this.folder = folder;
@@ -74,6 +75,15 @@ public final class Rig implements AutoCloseable {
 
     public Shards shards() {
         return Shards.of(fleet());
+    }
+
+    /** For the operators that it gives from now on. */
+    public void use(Operator.Program other) {
+        program = other;
+    }
+
+    Operator operator() {
+        return new Operator(fleetFolder(), program);
     }
 
     public Employees employees() {

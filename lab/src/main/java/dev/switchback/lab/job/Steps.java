@@ -34,11 +34,22 @@ public abstract class Steps implements AutoCloseable {
     private static final Duration CONTRACT_PATIENCE = Duration.ofMinutes(1);
 
     /**
-     * How {@code start} went. The copy's end is seen by polling, so it may be up to 100 ms late.
+     * How {@code start} went. The first chunk and the copy's end are seen in the status, and so a little late.
      *
+     * @param sent when the command was given
      * @param writesDuringCopy those acknowledged between the command and the copy's end
      */
-    public record Verified(double seconds, double copySeconds, long copiedRecords, long writesDuringCopy) {
+    public record Verified(
+            long sent,
+            double seconds,
+            double firstChunkSeconds,
+            double copySeconds,
+            long copiedRecords,
+            long writesDuringCopy) {
+        public double secondsTo(long moment) {
+            return (moment - sent) / 1e9;
+        }
+
         public double writesPerCopiedRecord() {
             return (double) writesDuringCopy / copiedRecords;
         }
@@ -109,9 +120,15 @@ public abstract class Steps implements AutoCloseable {
         long copyEnd = System.nanoTime();
         long writesAtCopyEnd = writesBefore;
         boolean copying = true;
+        long firstChunk = copyEnd;
+        boolean expanding = true;
         while (!command.isDone()) {
-            Waiting.sleep(STATUS_INTERVAL);
+            Waiting.sleep(expanding ? STATUS_INTERVAL.dividedBy(4) : STATUS_INTERVAL);
             Optional<MigrationStatus> status = statusOnceKnown();
+            if (expanding) {
+                firstChunk = System.nanoTime();
+                expanding = status.map(now -> now.copiedRecords() == 0).orElse(true);
+            }
             if (copying) {
                 copyEnd = System.nanoTime();
                 writesAtCopyEnd = load.acknowledgedWrites();
@@ -123,7 +140,9 @@ public abstract class Steps implements AutoCloseable {
         OperatorCall call = command.join();
         load.mark("verified");
         return new Verified(
+                call.sent(),
                 call.seconds(),
+                (Math.min(firstChunk, call.done()) - call.sent()) / 1e9,
                 (Math.min(copyEnd, call.done()) - call.sent()) / 1e9,
                 status().copiedRecords(),
                 writesAtCopyEnd - writesBefore);

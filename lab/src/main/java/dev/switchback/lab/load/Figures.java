@@ -1,6 +1,7 @@
 package dev.switchback.lab.load;
 
 import dev.switchback.lab.history.Exchange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.HdrHistogram.Histogram;
  * @param worstWindowP99 the fleet's write p99 in its worst 10 s window
  * @param worstShardP99 the worst shard's write p99 over all the steps
  * @param longestWait the longest that any read or write took
+ * @param slowWrites those that took longer than the target
  */
 public record Figures(
         double seconds,
@@ -29,7 +31,8 @@ public record Figures(
         double worstShardP99,
         double worstShardWindowP99,
         double readP99,
-        double longestWait) {
+        double longestWait,
+        List<Exchange> slowWrites) {
     public static final double TARGET_P99_MILLIS = 20;
 
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -54,6 +57,7 @@ public record Figures(
         Map<Integer, Histogram> byWindow = new HashMap<>();
         Map<Integer, Histogram> byShard = new HashMap<>();
         Map<Integer, Histogram> byShardAndWindow = new HashMap<>();
+        List<Exchange> slow = new ArrayList<>();
         long failed = 0;
         long acknowledged = 0;
         for (Exchange exchange : exchanges) {
@@ -66,6 +70,9 @@ public record Figures(
             long micros = exchange.failed() ? FAILED_MICROS : (exchange.done() - exchange.scheduled()) / 1000;
             (exchange.isWrite() ? writes : reads).recordValue(micros);
             if (exchange.isWrite()) {
+                if (micros > TARGET_P99_MILLIS * 1000) {
+                    slow.add(exchange);
+                }
                 int window = (int) Math.min(windows - 1, offset / WINDOW_NANOS);
                 int shard = exchange.key() % shards;
                 byWindow.computeIfAbsent(window, first -> histogram()).recordValue(micros);
@@ -89,7 +96,8 @@ public record Figures(
                 worstP99(byShard),
                 worstP99(byShardAndWindow),
                 millis(reads, 99),
-                Math.max(millis(writes, 100), millis(reads, 100)));
+                Math.max(millis(writes, 100), millis(reads, 100)),
+                slow);
     }
 
     private static long offsetIn(List<Timeline.Span> spans, long time) {

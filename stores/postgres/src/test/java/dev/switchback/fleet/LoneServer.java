@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 public record LoneServer(
         String address, String owner, String ownerPassword, String superuserPassword, Runnable stopping) {
     public static LoneServer start(String... settings) throws IOException, InterruptedException {
+        System.setProperty(Fleet.SHORT_LIVED, "true");
         Folder folder = new Folder(Files.createTempDirectory("switchback-store-test"));
         PostgresInstall install = PostgresInstall.newest();
         try (var _ = folder.lock();
