@@ -6,9 +6,7 @@ import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Resolver;
-import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -16,12 +14,9 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Staging;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a shard's functions and triggers are generated from.
+ * All that a shard's functions and triggers are generated from. {@link Generator} generates them.
  *
  * @param old the only layout, or the old one of two; it defines the record
  * @param move present if its other layout is in another store
@@ -134,7 +129,17 @@ public record Blueprint(
 
     /** Tells this table's generated types and functions from the others'. */
     int numberOf(MappedTable table) {
-        return tableNames().indexOf(table.name());
+        if (table.name().equals(old.root().name())) {
+            return 0;
+        }
+        int number = 1;
+        for (MappedTable each : old.tables()) {
+            if (each.name().equals(table.name())) {
+                return number;
+            }
+            number += each.name().equals(old.root().name()) ? 0 : 1;
+        }
+        return number + newTables().stream().map(MappedTable::name).toList().indexOf(table.name());
     }
 
     /** The tables that only the new layout has. */
@@ -206,53 +211,5 @@ public record Blueprint(
                         "mirror",
                         migration == null ? 0 : migration.next().layout().id().value());
         return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
-    }
-
-    /** Creates the code schema and its functions. It locks none of the user's tables. */
-    public void createFunctions(Session session) {
-        SearchPath.guard(session);
-        StoredSchema.ofShard(keys.names()).upgrade(session, keys.scope());
-        if (move != null) {
-            StoredSchema.ofMove(keys.names()).upgrade(session, keys.scope());
-        }
-        LayoutCode layouts = new LayoutCode(this);
-        MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
-        List<String> parts = new ArrayList<>(List.of(
-                Stamp.FRESH.statements(keys.names()),
-                OwnZone.functions(session, keys.names()),
-                layouts.form().types(),
-                pins().views(),
-                new Facts(this).functions(session),
-                scope().with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
-                moving == null ? scope().render("codegen/fences#in_one_database") : moving.fences(),
-                new GateCode(this).functions(),
-                keepingAlive(session, layouts.functions()),
-                keepingAlive(session, new RoutedCode(this, layouts).functions())));
-        if (moving == null) {
-            parts.add(scope().with(
-                            "versionsAfter",
-                            keys.between(
-                                    "t.*",
-                                    keys.names().state() + ".versions",
-                                    keys.parts(),
-                                    "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
-                    .render("codegen/upkeep#collect_tombstones"));
-        }
-        if (migration != null) {
-            parts.add(keepingAlive(session, new MirrorCode(this, layouts).functions()));
-        }
-        if (moving != null) {
-            parts.add(keepingAlive(session, moving.functions()));
-        }
-        parts.add(keepingAlive(session, new TriggerCode(this).functions(session, layouts)));
-        session.execute(
-                "CREATE SCHEMA " + keys.names().code() + ";\n" + new Rewrites(this).guarding(String.join("\n", parts)));
-        new Neighbours(session, keys.names()).afterCreatingFunctions(old.tableNames());
-    }
-
-    /** The functions of a wide table take long to write, and the server ends a transaction that stays silent. */
-    private static String keepingAlive(Session session, String part) {
-        session.execute("SELECT");
-        return part;
     }
 }

@@ -109,7 +109,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
                         .with("table", rows.apply(table))
                         .with(
                                 "holdsValue",
-                                Sql.join(" OR ", added(table), column -> TriggerCode.isNotDefault("t.", column)))
+                                Sql.join(" OR ", added(table), column -> FillCode.isNotDefault("t.", column)))
                         .render("codegen/amend#keys_with_values"));
     }
 

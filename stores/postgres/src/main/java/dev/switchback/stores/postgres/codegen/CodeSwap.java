@@ -13,7 +13,7 @@ public record CodeSwap(Names names) {
     /** The old functions stay, under another name, until the triggers have moved off them. */
     public void prepare(Session session, Blueprint blueprint) {
         session.execute("ALTER SCHEMA " + names.code() + " RENAME TO " + oldCode());
-        blueprint.createFunctions(session);
+        new Generator(blueprint).createFunctions(session);
     }
 
     /** The tables must be locked. */
@@ -28,7 +28,7 @@ public record CodeSwap(Names names) {
                 + "\n" + suspectUnnoted(blueprint.scope())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
                 + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
-                + "\n" + new TriggerCode(blueprint).triggers()
+                + "\n" + new Generator(blueprint).triggers()
                 + new Trust(names).bindGuards();
     }
 

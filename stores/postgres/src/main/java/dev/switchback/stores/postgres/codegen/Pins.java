@@ -120,6 +120,12 @@ public record Pins(Blueprint blueprint) {
                         table(table));
     }
 
+    /** An expression: the key of a row trigger's OLD or NEW. */
+    String keyOf(MappedTable table, String row) {
+        return "(SELECT %s FROM %s t)"
+                .formatted(blueprint.keys().of("t.", table.key()), rows(table, "(SELECT " + row + ".*)"));
+    }
+
     static List<String> namesOf(MappedTable table) {
         return Table.names(table.table().columns());
     }

@@ -1,13 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
-import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Probe;
-import dev.switchback.stores.postgres.catalog.SearchPath;
-import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
-import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
@@ -34,11 +28,9 @@ public final class TriggerCode {
         this.trust = new Trust(blueprint.keys().names());
     }
 
-    String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(List.of(
-                trust.functions(blueprint),
-                scope.render("catalog/subscriptions#functions"),
-                scope.render("codegen/written#next_batch")));
+    String functions(LayoutCode layouts) {
+        List<String> parts = new ArrayList<>(
+                List.of(scope.render("catalog/subscriptions#functions"), scope.render("codegen/written#next_batch")));
         parts.add(scope.with(
                         "rootKeyNames", Sql.textArray(blueprint.old().root().key()))
                 .with(
@@ -69,27 +61,12 @@ public final class TriggerCode {
         }
         if (migration != null) {
             parts.add(scope.render("codegen/triggers#guards"));
-            if (!filledColumns().isEmpty()) {
-                parts.add(fill(session, layouts, migration.next()));
-            }
         }
-        parts.add(new Arrivals(blueprint).functions(layouts));
-        parts.add(new Keyless(blueprint).functions());
-        parts.add(new MovedRows(blueprint).functions());
-        parts.add(Spellings.functions(blueprint));
-        parts.add(new Bypasses(blueprint).table());
-        if (migration != null) {
-            parts.add(new Bypasses(blueprint).functions());
-        }
-        parts.add(new LeastEpoch(blueprint).functions());
-        parts.add(new Respellings(blueprint, layouts.form()).function());
         return String.join("\n", parts);
     }
 
-    /** Creates or replaces every trigger. The tables must be locked. */
-    public String triggers() {
-        List<String> all =
-                new ArrayList<>(List.of(new Arrivals(blueprint).triggers(), new Keyless(blueprint).triggers()));
+    String triggers() {
+        List<String> all = new ArrayList<>();
         for (MappedTable table : blueprint.old().tables()) {
             all.add(afterWrites(table));
             if (blueprint.next() != null) {
@@ -104,16 +81,7 @@ public final class TriggerCode {
                 }
             }
         }
-        if (!filledColumns().isEmpty()) {
-            String noneGiven = "(" + scope.render("codegen/written#gave_old_only") + ") IS NOT TRUE";
-            all.add(trigger(
-                    blueprint.old().root(),
-                    "switchback_fill",
-                    "BEFORE INSERT",
-                    ROW,
-                    "(" + leavesOut("NEW.") + " OR " + noneGiven + ") AND " + trust.notStoring(),
-                    "fill()"));
-        }
+        all.add(new FillCode(blueprint).trigger());
         for (MappedTable table : blueprint.newTables()) {
             all.add(noTruncate(table));
             // A trigger with transition tables costs each copied row even when it does not fire, so those come after
@@ -129,17 +97,12 @@ public final class TriggerCode {
         if (migration != null && migration.attached()) {
             blueprint.tables().forEach(table -> all.add(vetting(table)));
         }
-        for (LateCheck check : LateCheck.of(blueprint)) {
-            String name = "switchback_late_check_" + check.number();
-            all.add(trigger(check.table(), name, "AFTER INSERT OR UPDATE", ROW, "true", check.call()));
-        }
-        for (KeyAction action : KeyAction.of(blueprint)) {
-            String name = "0_switchback_action_" + action.number();
-            all.add(trigger(action.parent(), name, "AFTER UPDATE OR DELETE", ROW, "true", action.call()));
-        }
-        return new Bypasses(blueprint)
-                .around(String.join("\n", all)
-                        + Partitions.of(scope, blueprint.tableNames()).cover());
+        return String.join("\n", all);
+    }
+
+    /** A trigger that fires after every row of these events. */
+    String afterEachRow(MappedTable table, String name, String events, String function) {
+        return trigger(table, name, "AFTER " + events, ROW, "true", function);
     }
 
     /** Closes new tables in the transaction that creates them. {@link #triggers} replaces these triggers. */
@@ -248,7 +211,7 @@ public final class TriggerCode {
 
     private String release(LayoutCode layouts, MappedTable table) {
         return StoreCode.storing(scopeOf(table))
-                .with("key", keyOf(table, "OLD"))
+                .with("key", blueprint.pins().keyOf(table, "OLD"))
                 .with("isRoot", table.equals(blueprint.old().root()))
                 .with("isReferredTo", Sql.join(" OR ", keysTo(table), key -> refersToOldRow(layouts, table, key)))
                 .with(
@@ -265,79 +228,6 @@ public final class TriggerCode {
                 .with("columns", Sql.columns("t.", key.columns()))
                 .with("parentColumns", Sql.columns("o.", key.parentColumns()))
                 .render("codegen/triggers#refers_to_old_row");
-    }
-
-    /** A condition: the column holds something other than what an insert that left it out would give. */
-    public static String isNotDefault(String prefix, Column column) {
-        String value = column.defaultValue() == null || column.defaultValue().contains("nextval(")
-                ? "NULL"
-                : column.defaultValue();
-        return "%s::text IS DISTINCT FROM (%s)::%s::text"
-                .formatted(
-                        prefix + column.quoted(),
-                        value,
-                        column.baseType().equals("numeric") ? column.type() : column.baseType());
-    }
-
-    /** A condition: the row {@code t} holds something of its own in a column that only the old layout has. */
-    static String givesOldOnly(Blueprint blueprint, MappedTable table) {
-        return Sql.join(" OR ", blueprint.oldOnlyColumns(table), column -> isNotDefault("t.", column));
-    }
-
-    private String leavesOut(String prefix) {
-        return Sql.join(" OR ", filledColumns(), column -> prefix + column.quoted() + " IS NULL");
-    }
-
-    private String fill(Session session, LayoutCode layouts, Mapping next) {
-        MappedTable root = blueprint.old().root();
-        String schema = root.table().schema();
-        String query = new Probe(session, blueprint.keys().names(), "record", next.query()).unqualified(schema);
-        Pins pins = blueprint.pins();
-        String row = pins.rows(root, "(SELECT NEW.*)");
-        List<MappedTable> read = next.tables().stream()
-                .filter(table -> table.table().schema().equals(schema))
-                .toList();
-        return scope.with(
-                        "tables",
-                        Sql.list(
-                                read,
-                                table -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s t)"
-                                        .formatted(
-                                                Sql.identifier(table.table().shortName()),
-                                                Sql.columns("", Pins.namesOf(table)),
-                                                table.name().equals(root.name()) ? row : pins.table(table))))
-                .with("path", SearchPath.followedBy(session, schema))
-                .with("loadOne", layouts.loadOneShown(query))
-                .with("key", keyOf(root, "NEW"))
-                .with("givesOldOnly", "(SELECT %s FROM %s t)".formatted(givesOldOnly(blueprint, root), row))
-                .with("leavesOut", "SELECT %s FROM %s t".formatted(leavesOut("t."), row))
-                .with(
-                        "assignments",
-                        Sql.lines(
-                                filledColumns(),
-                                column -> scope.with("column", column.quoted())
-                                        .with("columnName", Sql.literal(column.name()))
-                                        .with("place", root.table().columns().indexOf(column) + 1)
-                                        .with("row", row)
-                                        .render("codegen/triggers#fill_column")))
-                .render("codegen/triggers#fill");
-    }
-
-    /** An expression: the key of a row trigger's OLD or NEW. */
-    private String keyOf(MappedTable table, String row) {
-        return "(SELECT %s FROM %s t)"
-                .formatted(
-                        blueprint.keys().of("t.", table.key()), blueprint.pins().rows(table, "(SELECT " + row + ".*)"));
-    }
-
-    /** The kept root's old-only columns that an insert must give. */
-    public List<Column> filledColumns() {
-        MappedTable root = blueprint.old().root();
-        return blueprint.isDropped(root) || root.source() != TableSpec.Source.COLUMNS
-                ? List.of()
-                : blueprint.oldOnlyColumns(root).stream()
-                        .filter(column -> column.notNull() && column.defaultValue() == null)
-                        .toList();
     }
 
     /** The new tables' foreign keys that point at an old table. */

@@ -143,8 +143,8 @@ final class WrittenCode {
                     : scope.with("keys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "of_kept_record");
         } else if (!oldOnly.isEmpty()) {
             boolean isFilled = table.equals(blueprint.old().root())
-                    && !new TriggerCode(blueprint).filledColumns().isEmpty();
-            inserted = scope.with("given", TriggerCode.givesOldOnly(blueprint, table))
+                    && !new FillCode(blueprint).filledColumns().isEmpty();
+            inserted = scope.with("given", FillCode.givesOldOnly(blueprint, table))
                     .render(TEMPLATES + (isFilled ? "gave_old_only" : "inserts_old_only"));
             updated = scope.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
                     .render(TEMPLATES + "updates_old_only");

@@ -13,8 +13,8 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.RecordForm;
-import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -71,8 +71,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                         Keys.installed(session, site.names(), site.slicing()),
                         installed,
                         orders.layout());
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + new TriggerCode(blueprint).triggers());
+                session.commit(
+                        site.lock(installed.tables(), LockMode.WRITERS, attempt) + new Generator(blueprint).triggers());
             }
         });
         try (Session session = site.server().background()) {
@@ -211,7 +211,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             createState(session, keys, created, "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);
-            blueprint.createFunctions(session);
+            new Generator(blueprint).createFunctions(session);
             CodeSwap code = new CodeSwap(site.names());
             session.commit(code.activate(blueprint) + firstStamp().statements(site.names())
                     + KeptAmendment.statement(move, site.names()) + code.seal() + "\n"

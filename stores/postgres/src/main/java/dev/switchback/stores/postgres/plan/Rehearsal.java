@@ -19,6 +19,7 @@ import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
 import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -143,7 +144,7 @@ public record Rehearsal(
     static Rehearsal of(Session session, Blueprint blueprint, int sample) {
         PlanCheck.require(session, blueprint);
         try {
-            blueprint.createFunctions(session);
+            new Generator(blueprint).createFunctions(session);
             new HiddenDependencies(session, blueprint.keys().names())
                     .requireNoneInTheNewLayout(Facts.sqlOf(Objects.requireNonNull(blueprint.next())));
             session.execute(blueprint.scope().with("sample", sample).render("shard/shard#rehearse"));

@@ -6,9 +6,9 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.FillCode;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.RecordForm;
-import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.shard.PostgresMirror;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
         Blueprint blueprint = rehearsal.blueprint();
         MappedTable root = blueprint.old().root();
         List<String> notes = new ArrayList<>();
-        new TriggerCode(blueprint)
+        new FillCode(blueprint)
                 .filledColumns()
                 .forEach(column -> notes.add(
                         "After cutover, an insert that leaves out " + column.name() + " has it filled from record."));

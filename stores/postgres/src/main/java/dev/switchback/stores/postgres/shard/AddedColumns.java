@@ -5,8 +5,8 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.FillCode;
 import dev.switchback.stores.postgres.codegen.Pins;
-import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -102,7 +102,7 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
 
     /** A condition on a row. */
     private String used(Doomed added) {
-        return column(added).map(column -> TriggerCode.isNotDefault("", column)).orElse("false");
+        return column(added).map(column -> FillCode.isNotDefault("", column)).orElse("false");
     }
 
     private Optional<Table.Column> column(Doomed added) {

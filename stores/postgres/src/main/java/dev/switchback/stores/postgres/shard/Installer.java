@@ -22,6 +22,7 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
@@ -182,7 +183,7 @@ public final class Installer {
             session.execute(
                     createState(keys, dataset.layout().id()) + site.server().mark());
             Blueprint blueprint = Blueprint.single(session, keys, 1, dataset.layout(), List.of(), List.of());
-            blueprint.createFunctions(session);
+            new Generator(blueprint).createFunctions(session);
             session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
                     + code.activate(blueprint)
                     + code.seal()

@@ -1,0 +1,106 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.SearchPath;
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.StoredSchema;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Asks each feature for its functions and triggers. It alone knows them all, and their order. */
+public record Generator(Blueprint blueprint) {
+    /** The functions whose text depends on what the server says. */
+    private record Asked(String ownZone, String facts, String fill) {}
+
+    /** Creates the code schema and its functions. It locks none of the user's tables. */
+    public void createFunctions(Session session) {
+        Keys keys = blueprint.keys();
+        Names names = keys.names();
+        SearchPath.guard(session);
+        StoredSchema.ofShard(names).upgrade(session, keys.scope());
+        if (blueprint.move() != null) {
+            StoredSchema.ofMove(names).upgrade(session, keys.scope());
+        }
+        LayoutCode layouts = new LayoutCode(blueprint);
+        Asked asked = new Asked(
+                OwnZone.functions(session, names),
+                new Facts(blueprint).functions(session),
+                new FillCode(blueprint).function(session, layouts));
+        session.execute(
+                "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(layouts, asked)));
+        new Neighbours(session, names).afterCreatingFunctions(blueprint.old().tableNames());
+    }
+
+    private String functions(LayoutCode layouts, Asked asked) {
+        Keys keys = blueprint.keys();
+        Scope scope = blueprint.scope();
+        Move move = blueprint.move();
+        MoveCode moving = move == null ? null : new MoveCode(blueprint, move, layouts);
+        boolean splitting = blueprint.migration() != null;
+        List<String> parts = new ArrayList<>(List.of(
+                Stamp.FRESH.statements(keys.names()),
+                asked.ownZone(),
+                layouts.form().types(),
+                blueprint.pins().views(),
+                asked.facts(),
+                scope.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
+                moving == null ? scope.render("codegen/fences#in_one_database") : moving.fences(),
+                new GateCode(blueprint).functions(),
+                layouts.functions(),
+                new RoutedCode(blueprint, layouts).functions(),
+                moving == null ? collectingTombstones() : moving.functions()));
+        if (splitting) {
+            parts.add(new MirrorCode(blueprint, layouts).functions());
+        }
+        parts.addAll(List.of(
+                new Trust(keys.names()).functions(blueprint),
+                new TriggerCode(blueprint).functions(layouts),
+                asked.fill(),
+                new Arrivals(blueprint).functions(layouts),
+                new Keyless(blueprint).functions(),
+                new MovedRows(blueprint).functions(),
+                Spellings.functions(blueprint),
+                new Bypasses(blueprint).table()));
+        if (splitting) {
+            parts.add(new Bypasses(blueprint).functions());
+        }
+        parts.add(new LeastEpoch(blueprint).functions());
+        parts.add(new Respellings(blueprint, layouts.form()).function());
+        return new Rewrites(blueprint).guarding(String.join("\n", parts));
+    }
+
+    private String collectingTombstones() {
+        Keys keys = blueprint.keys();
+        String order = "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size";
+        return blueprint
+                .scope()
+                .with("versionsAfter", keys.between("t.*", keys.names().state() + ".versions", keys.parts(), order))
+                .render("codegen/upkeep#collect_tombstones");
+    }
+
+    /** Creates or replaces every trigger. The tables must be locked. */
+    public String triggers() {
+        TriggerCode ofTables = new TriggerCode(blueprint);
+        List<String> all = new ArrayList<>(
+                List.of(new Arrivals(blueprint).triggers(), new Keyless(blueprint).triggers(), ofTables.triggers()));
+        for (LateCheck check : LateCheck.of(blueprint)) {
+            String name = "switchback_late_check_" + check.number();
+            all.add(ofTables.afterEachRow(check.table(), name, "INSERT OR UPDATE", check.call()));
+        }
+        for (KeyAction action : KeyAction.of(blueprint)) {
+            String name = "0_switchback_action_" + action.number();
+            all.add(ofTables.afterEachRow(action.parent(), name, "UPDATE OR DELETE", action.call()));
+        }
+        return new Bypasses(blueprint)
+                .around(String.join("\n", all)
+                        + Partitions.of(blueprint.scope(), blueprint.tableNames())
+                                .cover());
+    }
+}

@@ -1,0 +1,38 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/**
+ * The server ends a transaction that stays silent, so that a paused agent holds no lock. One that is only busy must
+ * say so.
+ */
+public final class Heartbeat {
+    private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    private Heartbeat() {}
+
+    /** Does work that may take long, and that does not use the session, while the session keeps speaking. */
+    public static <T> T during(Session session, Supplier<T> work) {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
+                work,
+                task -> Thread.ofPlatform().daemon().name("long-work").start(() -> {
+                    task.run();
+                    LockSupport.unpark(caller);
+                }));
+        LockSupport.parkNanos(INTERVAL.toNanos());
+        while (!result.isDone() && !caller.isInterrupted()) {
+            session.execute("SELECT");
+            LockSupport.parkNanos(result.isDone() ? 0 : INTERVAL.toNanos());
+        }
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}
