@@ -46,14 +46,14 @@
   file: postgres/move/move_ranges.sql
   text: &guard 'NOT IN (TABLE held));'
   replacement: 'IS NOT NULL);'
-  model: {file: MemoryRanges.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
+  model: {file: MemoryCopies.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
 - name: tombstones
   rule: A tombstone stops the copy too
   file: postgres/move/move_ranges.sql
   text: *guard
   replacement: 'NOT IN (SELECT (key).* FROM unnest(_held) WHERE (key).k1 IN (SELECT id FROM things)));'
   model:
-    file: MemoryRanges.java
+    file: MemoryCopies.java
     text: *held
     replacement: '!side.disk().versions.containsKey(item.key()) || !side.disk().rows.containsKey(item.key())'
 

@@ -21,6 +21,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
@@ -32,6 +33,7 @@ import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.Tombstones;
+import dev.switchback.stores.api.Versions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -78,6 +80,10 @@ class ShardsTest {
     private static Side side(boolean answers) {
         SideLook nothing = new SideLook(1, "boot", null, "", null, List.of(), 0, 0, 0, Duration.ZERO, false);
         Map<String, Function<Object[], Object>> calls = new HashMap<>(Map.of(
+                "contents",
+                _ -> fake(Contents.class, Map.of()),
+                "versions",
+                _ -> fake(Versions.class, Map.of()),
                 "fences",
                 _ -> fake(Fences.class, Map.of()),
                 "ranges",

@@ -15,7 +15,7 @@ class PackagesTest {
     @ParameterizedTest
     @CsvSource({
         "dev.switchback.stores.postgres, sql jdbc catalog model codegen shard move index plan",
-        "dev.switchback.agent, throttle worker traffic move index"
+        "dev.switchback.agent, throttle pass worker traffic move index"
     })
     void aPackageUsesOnlyThoseBeforeIt(String root, String names) {
         JavaClasses module = new ClassFileImporter().importPackages(root);

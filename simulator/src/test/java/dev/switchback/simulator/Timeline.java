@@ -9,6 +9,7 @@ import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.simulator.fibers.Scheduler;
 import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
@@ -90,7 +91,7 @@ final class Timeline {
             case Sealed sealed -> "transaction " + sealed.seal().transaction();
             case Ranges.Range range -> "(" + brief(range.from()) + ", " + brief(range.upto()) + "]";
             case Ranges.Chunk chunk -> brief(chunk.parcel());
-            case Ranges.Digest digest -> digest.size() + " records";
+            case Contents.Digest digest -> digest.size() + " records";
             case Operation operation ->
                 operation.kind() + " " + brief(operation.body() == null ? operation.key() : operation.body()) + " at "
                         + operation.epoch();

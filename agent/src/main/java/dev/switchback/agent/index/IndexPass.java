@@ -1,6 +1,6 @@
 package dev.switchback.agent.index;
 
-import dev.switchback.agent.throttle.RangeClaims;
+import dev.switchback.agent.pass.Pass;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
@@ -31,7 +31,7 @@ final class IndexPass {
                 courier::send);
     }
 
-    /** The result runs a chunk of the size that it is given, as {@link RangeClaims#run} does. */
+    /** The result runs a chunk of the size that it is given, as {@link Pass#run} does. */
     static <T> IntUnaryOperator of(
             Feed feed,
             LayoutId layout,
@@ -39,18 +39,15 @@ final class IndexPass {
             BiFunction<Ranges.Range, Integer, Read<T>> read,
             Function<T, List<String>> keyOf,
             Consumer<List<T>> work) {
-        RangeClaims claims = new RangeClaims(() -> feed.unfinished(layout, pass));
-        return usual -> claims.run(range -> {
-            int size = pass == Ranges.Pass.VERIFY ? range.chunkSize(usual) : usual;
+        Pass.Work chunks = (range, size) -> {
             Read<T> chunk = read.apply(range, size);
             List<T> records = chunk.records();
             if (!records.isEmpty()) {
                 work.accept(records);
             }
             List<String> ends = chunk.more() ? keyOf.apply(records.getLast()) : range.upto();
-            return feed.advance(layout, pass, range, ends, records.size())
-                    ? new RangeClaims.Step(records.size(), range.after(ends, records.size()))
-                    : RangeClaims.Step.OVERTAKEN;
-        });
+            return new Pass.Reach(ends, records.size()).onlyIf(feed.advance(layout, pass, range, ends, records.size()));
+        };
+        return new Pass(pass, which -> feed.unfinished(layout, which), chunks)::run;
     }
 }

@@ -1,9 +1,9 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -72,12 +72,12 @@ record Arbiter(Ends ends, Epoch epoch) {
      * the rows of the other such records.
      */
     void keepUntoldRows(List<List<String>> due) {
-        Ranges old = ends.old().ranges();
-        if (ends.next().ranges().misfitsAfter(null, 1).isEmpty()) {
+        Contents old = ends.old().contents();
+        if (ends.next().contents().misfitsAfter(null, 1).isEmpty()) {
             return;
         }
         for (Parcel parcel : old.parcels(due)) {
-            for (List<String> key : keysOf(old.compare(parcel), Ranges.Comparison::isUnfit)) {
+            for (List<String> key : keysOf(old.compare(parcel), Contents.Comparison::isUnfit)) {
                 List<List<String>> one = List.of(key);
                 if (isKeptAsAMisfit(one)) {
                     sendOldsOwn(one);
@@ -89,8 +89,8 @@ record Arbiter(Ends ends, Epoch epoch) {
     }
 
     private boolean isKeptAsAMisfit(List<List<String>> oneUnfit) {
-        Ranges next = ends.next().ranges();
-        Parcel own = ends.old().ranges().pack(oneUnfit);
+        Contents next = ends.next().contents();
+        Parcel own = ends.old().contents().pack(oneUnfit);
         // An agent has room for one read at a time.
         try (var _ = Room.besideTheLastRead()) {
             return !next.compare(own).getFirst().isUnfit()
@@ -101,7 +101,7 @@ record Arbiter(Ends ends, Epoch epoch) {
     private void sendOldsOwn(List<List<String>> keys) {
         ends.old().side().journal().disputes().prevail(epoch, keys);
         ends.old()
-                .ranges()
+                .versions()
                 .packToReconcile(epoch, keys)
                 .forEach(ends.next().side().outbox()::land);
     }
@@ -118,13 +118,13 @@ record Arbiter(Ends ends, Epoch epoch) {
         Digests digests = new Digests(ends);
         List<String> from = span.from();
         do {
-            Ranges.Digest chunk = ends.old().ranges().digest(from, span.upto(), CHUNK_RECORDS);
+            Contents.Digest chunk = ends.old().contents().digest(from, span.upto(), CHUNK_RECORDS);
             if (!digests.agreeOn(from, chunk)) {
                 digests.unequal(from, chunk.ends()).stream()
                         .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
                         .forEach(keys -> forEachDifference(ends.old(), keys, action));
             }
-            ends.next().ranges().misfits(from, chunk.ends()).stream()
+            ends.next().contents().misfits(from, chunk.ends()).stream()
                     .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
                     .forEach(keys -> forEachDifferentMisfit(keys, action));
             from = chunk.ends();
@@ -136,7 +136,7 @@ record Arbiter(Ends ends, Epoch epoch) {
      * rows do not give back, which would differ though nothing had changed.
      */
     private void forEachDifferentMisfit(List<List<String>> misfits, Consumer<List<List<String>>> action) {
-        Ranges old = ends.old().ranges();
+        Contents old = ends.old().contents();
         for (Parcel parcel : old.parcels(misfits)) {
             List<List<String>> whole = keysOf(old.compare(parcel), itself -> itself.kind() == null);
             if (!whole.isEmpty()) {
@@ -146,17 +146,17 @@ record Arbiter(Ends ends, Epoch epoch) {
     }
 
     private void forEachDifference(End sender, List<List<String>> suspects, Consumer<List<List<String>>> action) {
-        for (Parcel parcel : sender.ranges().parcels(suspects)) {
+        for (Parcel parcel : sender.contents().parcels(suspects)) {
             List<List<String>> keys =
-                    keysOf(ends.other(sender).ranges().compare(parcel), Ranges.Comparison::differsAtOneVersion);
+                    keysOf(ends.other(sender).contents().compare(parcel), Contents.Comparison::differsAtOneVersion);
             if (!keys.isEmpty()) {
                 action.accept(keys);
             }
         }
     }
 
-    private static List<List<String>> keysOf(List<Ranges.Comparison> all, Predicate<Ranges.Comparison> wanted) {
-        return all.stream().filter(wanted).map(Ranges.Comparison::key).toList();
+    private static List<List<String>> keysOf(List<Contents.Comparison> all, Predicate<Contents.Comparison> wanted) {
+        return all.stream().filter(wanted).map(Contents.Comparison::key).toList();
     }
 
     private StoreException held(String why) {

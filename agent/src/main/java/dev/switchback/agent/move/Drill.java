@@ -3,8 +3,8 @@ package dev.switchback.agent.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
     private static final String BEHIND = "one store lacks a write";
 
     Map<List<String>, String> differences(@Nullable List<String> from, @Nullable List<String> upto) {
-        ends.next().ranges().misfits(from, upto).stream()
+        ends.next().contents().misfits(from, upto).stream()
                 .gather(Gatherers.windowFixed(MISFITS_AT_ONCE))
                 .forEach(ends::retryMisfits);
         Map<List<String>, String> differences = new LinkedHashMap<>();
@@ -49,13 +49,13 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
     private Map<List<String>, String> examine(List<List<String>> keys) {
         Map<List<String>, String> found = compare(keys);
         List<List<String>> unfit = found.entrySet().stream()
-                .filter(each -> each.getValue().equals(Ranges.Comparison.UNFIT))
+                .filter(each -> each.getValue().equals(Contents.Comparison.UNFIT))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!unfit.isEmpty()) {
             // The copy does not read back what it stores. Sent again, these become misfits, which clear by themselves.
             // That comes before a repair, which would take the altered copy for the right one.
-            ends.old().ranges().resend(unfit);
+            ends.old().contents().resend(unfit);
             ends.settle();
             found = compare(found.keySet());
         }
@@ -70,7 +70,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
     private Map<List<String>, String> compare(Collection<List<String>> keys) {
         Map<List<String>, String> found = new LinkedHashMap<>();
         Map<List<String>, Version> inFlight = new LinkedHashMap<>();
-        for (Ranges.Comparison each : look(keys)) {
+        for (Contents.Comparison each : look(keys)) {
             if (!each.theirs().equals(each.ours())) {
                 inFlight.put(each.key(), Collections.max(List.of(each.theirs(), each.ours())));
             } else if (each.kind() != null) {
@@ -80,7 +80,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
         if (!inFlight.isEmpty()) {
             ends.settle();
             requireNoSuspension();
-            for (Ranges.Comparison each : look(inFlight.keySet())) {
+            for (Contents.Comparison each : look(inFlight.keySet())) {
                 Version lower = Collections.min(List.of(each.theirs(), each.ours()));
                 // Equal records, of which one has no version, are those of a tombstone that has been collected.
                 boolean collected = lower.counter() == 0 && each.kind() == null;
@@ -94,26 +94,26 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
         return found;
     }
 
-    private List<Ranges.Comparison> look(Collection<List<String>> keys) {
-        List<Ranges.Comparison> compared = new ArrayList<>();
-        for (Parcel parcel : ends.old().ranges().parcels(keys)) {
-            compared.addAll(ends.next().ranges().compare(parcel));
+    private List<Contents.Comparison> look(Collection<List<String>> keys) {
+        List<Contents.Comparison> compared = new ArrayList<>();
+        for (Parcel parcel : ends.old().contents().parcels(keys)) {
+            compared.addAll(ends.next().contents().compare(parcel));
         }
         return compared;
     }
 
     /** Only a slice's authority gives versions, so it acts whichever store is taken to be right. */
     private void mend(Collection<List<String>> keys) {
-        ends.both().forEach(end -> end.ranges().saveRows(keys));
+        ends.both().forEach(end -> end.contents().saveRows(keys));
         for (End end : ends.both()) {
             boolean isRight = repair == MigrationOrders.RepairSource.AUTHORITY
                     || (repair == MigrationOrders.RepairSource.OLD) == end.equals(ends.old());
             if (isRight) {
-                end.ranges().resend(keys);
+                end.contents().resend(keys);
             } else {
-                for (Parcel theirs : ends.other(end).ranges().parcels(keys)) {
+                for (Parcel theirs : ends.other(end).contents().parcels(keys)) {
                     requireNoReadmit();
-                    end.ranges().takeBack(theirs);
+                    end.contents().takeBack(theirs);
                 }
             }
         }

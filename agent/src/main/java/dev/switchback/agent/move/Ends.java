@@ -44,8 +44,8 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
         Side next = driver.openNewSide(orders, link, new RoutedHolder(commit));
         return new Ends(
                 link,
-                new End(oldName, orders.layout().id(), old, old.fences(), old.ranges()),
-                new End(newName, migration.layout().id(), next, next.fences(), next.ranges()),
+                new End(oldName, orders.layout().id(), old),
+                new End(newName, migration.layout().id(), next),
                 new Courier(old.outbox(), next.outbox(), newName, threads),
                 commit,
                 resolver);
@@ -130,7 +130,7 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
      * that has yet to be compared. That is asked after the packing, since a readmit which begins later outdates the parcel's stamps.
      */
     void retryMisfits(List<List<String>> keys) {
-        for (Parcel parcel : old.ranges().parcels(keys)) {
+        for (Parcel parcel : old.contents().parcels(keys)) {
             if (old.fences()
                     .read()
                     .filter(now -> now.valid() && !now.reconciling())

@@ -1,8 +1,9 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.throttle.RangeClaims;
+import dev.switchback.agent.pass.Pass;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Parcel;
@@ -24,19 +25,21 @@ final class LinkMirror implements Mirror {
     private static final Duration BUILD_POLL = Duration.ofMillis(20);
 
     private final Ends ends;
-    private final Ranges old;
-    private final Ranges next;
-    private final RangeClaims copying;
-    private final RangeClaims verifying;
+    private final Contents old;
+    private final Contents next;
+    private final Ranges ranges;
+    private final Pass copying;
+    private final Pass verifying;
     private volatile MigrationOrders.@Nullable RepairSource repair;
     private volatile long round;
 
     LinkMirror(Ends ends) {
         this.ends = ends;
-        this.old = ends.old().ranges();
-        this.next = ends.next().ranges();
-        this.copying = new RangeClaims(() -> next.unfinished(Ranges.Pass.COPY));
-        this.verifying = new RangeClaims(() -> next.unfinished(Ranges.Pass.VERIFY));
+        this.old = ends.old().contents();
+        this.next = ends.next().contents();
+        this.ranges = ends.next().ranges();
+        this.copying = new Pass(Ranges.Pass.COPY, ranges::unfinished, this::copyChunk);
+        this.verifying = new Pass(Ranges.Pass.VERIFY, ranges::unfinished, this::compareChunk);
     }
 
     /** The last key is read after the mirror was seen attached, so every later one passes through the outbox. */
@@ -55,21 +58,21 @@ final class LinkMirror implements Mirror {
                 || !new LinkMarks(ends).mark()) {
             throw StoreException.notReady("the mirror is not attached");
         }
-        Ranges.Survey survey = old.survey();
+        Ranges.Survey survey = ends.old().side().copies().survey();
         // An unsettled delete can hide the last key, and a restore would bring that record back outside every range.
         ends.settle();
-        next.divide(ofNew.readmit(), survey);
+        ranges.divide(ofNew.readmit(), survey);
     }
 
     @Override
     public int copy(int size) {
-        return copying.run(range -> {
-            Ranges.Chunk chunk = old.copyOut(range, size);
-            int records = chunk.parcel().size();
-            return next.copyIn(range, chunk)
-                    ? new RangeClaims.Step(records, range.after(chunk.ends(), records))
-                    : RangeClaims.Step.OVERTAKEN;
-        });
+        return copying.run(size);
+    }
+
+    private Optional<Pass.Reach> copyChunk(Ranges.Range range, int size) {
+        Ranges.Chunk chunk = ends.old().side().copies().copyOut(range, size);
+        return new Pass.Reach(chunk.ends(), chunk.parcel().size())
+                .onlyIf(ends.next().side().copies().copyIn(range, chunk));
     }
 
     /** The new store has had its triggers and constraints from the start. */
@@ -87,7 +90,7 @@ final class LinkMirror implements Mirror {
     public void beginRound(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         ends.next().side().armTriggers(orders, attempt);
-        next.beginRound(migration.verifyRound(), ends.old().side().armTriggers(orders, attempt));
+        ranges.beginRound(migration.verifyRound(), ends.old().side().armTriggers(orders, attempt));
         repair = migration.repair();
         round = migration.verifyRound();
         verifying.forget();
@@ -95,21 +98,21 @@ final class LinkMirror implements Mirror {
 
     @Override
     public int verify(int size) {
-        return verifying.run(range -> {
-            Ranges.Digest chunk = old.digest(range.from(), range.upto(), range.chunkSize(size));
-            Map<List<String>, String> differences = new Digests(ends).agreeOn(range.from(), chunk)
-                    ? Map.of()
-                    : new Drill(ends, range.readmit(), range.round() == round ? repair : null)
-                            .differences(range.from(), chunk.ends());
-            return next.noteVerified(range, chunk, differences)
-                    ? new RangeClaims.Step(chunk.size(), range.after(chunk.ends(), chunk.size()))
-                    : RangeClaims.Step.OVERTAKEN;
-        });
+        return verifying.run(size);
+    }
+
+    private Optional<Pass.Reach> compareChunk(Ranges.Range range, int size) {
+        Contents.Digest chunk = old.digest(range.from(), range.upto(), size);
+        Map<List<String>, String> differences = new Digests(ends).agreeOn(range.from(), chunk)
+                ? Map.of()
+                : new Drill(ends, range.readmit(), range.round() == round ? repair : null)
+                        .differences(range.from(), chunk.ends());
+        return new Pass.Reach(chunk.ends(), chunk.size()).onlyIf(ranges.noteVerified(range, chunk, differences));
     }
 
     @Override
     public void finishRound() {
-        next.finishRound();
+        ranges.finishRound();
     }
 
     /** The stores are read at different moments, so only a record at equal versions is compared. */
@@ -123,13 +126,13 @@ final class LinkMirror implements Mirror {
             next.pack(List.of(key));
         }
         long ended = System.nanoTime();
-        Ranges.Comparison found = next.compare(fromOld).getFirst();
+        Contents.Comparison found = next.compare(fromOld).getFirst();
         if (!found.theirs().equals(found.ours())) {
             return Optional.empty();
         }
         boolean differs = found.kind() != null;
         if (differs) {
-            next.voidVerdict();
+            ranges.voidVerdict();
         }
         return Optional.of(
                 new ShadowRead(differs, Duration.ofNanos(between - began), Duration.ofNanos(ended - between)));

@@ -63,7 +63,8 @@ public final class LinkWork implements Workplace {
         this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
-        this.misfits = new MisfitRetry((key, most) -> ends.next().ranges().misfitsAfter(key, most), ends::retryMisfits);
+        this.misfits =
+                new MisfitRetry((key, most) -> ends.next().contents().misfitsAfter(key, most), ends::retryMisfits);
         this.mirror = new LinkMirror(ends);
         this.marks = new LinkMarks(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());

@@ -62,7 +62,7 @@ final class Reconciler {
 
     /** Sends the records of which this end has the higher version. The outbox must be drained. */
     void send(End from) {
-        send(from, suspects.aheadAt(from), ends.other(from).ranges()::behindOn);
+        send(from, suspects.aheadAt(from), ends.other(from).versions()::behindOn);
         if (from.equals(ends.next()) && suspects.isOldUnfilled()) {
             fillOld();
         }
@@ -77,12 +77,12 @@ final class Reconciler {
                             + ends.next().name() + " is not whole",
                     null);
         }
-        send(ends.next(), suspects.recordsAt(ends.next()), ends.old().ranges()::unknownAmong);
+        send(ends.next(), suspects.recordsAt(ends.next()), ends.old().versions()::unknownAmong);
     }
 
     /** The same for all of its versions of this epoch and later ones. */
     void send(End from, Epoch since) {
-        send(from, suspects.writtenAt(from, since), ends.other(from).ranges()::behindOn);
+        send(from, suspects.writtenAt(from, since), ends.other(from).versions()::behindOn);
     }
 
     /** Once the other end has all that this one has, it must also know what was forgotten, or a later restore would bring it back. */
@@ -105,7 +105,7 @@ final class Reconciler {
             if (to.equals(ends.old())) {
                 new Arbiter(ends, epoch).keepUntoldRows(lost);
             }
-            for (Parcel parcel : from.ranges().packToReconcile(epoch, lost)) {
+            for (Parcel parcel : from.versions().packToReconcile(epoch, lost)) {
                 land(to, parcel);
             }
         }

@@ -63,7 +63,7 @@ final class Suspects {
 
     Iterable<Parcel> writtenAt(End end, Epoch since) {
         return () ->
-                pages(from -> end.ranges().listVersions(epoch, since, from)).iterator();
+                pages(from -> end.versions().listVersions(epoch, since, from)).iterator();
     }
 
     /** The end whose disk is the earlier one, if no journal tells what it has missed. */

@@ -42,7 +42,7 @@ class LinkConfirmerTest {
         Outbox mirror = fake(Outbox.class, mirrorIsUp ? Map.of("land", _ -> true) : Map.of());
         Courier courier =
                 new Courier(own, mirror, "leave-0", Thread.ofPlatform().daemon()::start);
-        Ends ends = new Ends(0, new End("main-0", LAYOUT, null, null, null), null, courier, null, null);
+        Ends ends = new Ends(0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null);
         try {
             return new LinkConfirmer(ends, false)
                     .settle(new SettleRequest(

@@ -8,6 +8,8 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Contents;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
@@ -19,6 +21,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
+import dev.switchback.stores.api.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +42,21 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     @Override
     public Outbox outbox() {
         return new MemoryOutbox(this);
+    }
+
+    @Override
+    public Copies copies() {
+        return new MemoryCopies(this);
+    }
+
+    @Override
+    public Contents contents() {
+        return new MemoryContents(this);
+    }
+
+    @Override
+    public Versions versions() {
+        return new MemoryVersions(this);
     }
 
     @Override

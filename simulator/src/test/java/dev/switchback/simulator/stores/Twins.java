@@ -3,8 +3,8 @@ package dev.switchback.simulator.stores;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Sealed;
 import dev.switchback.stores.api.Committer;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Held;
-import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Method;
@@ -245,7 +245,7 @@ public final class Twins implements Stores {
             case "compare" ->
                 ((List<?>) answer)
                         .stream()
-                                .map(Ranges.Comparison.class::cast)
+                                .map(Contents.Comparison.class::cast)
                                 .map(each -> List.of(each.key(), each.theirs(), each.ours(), each.kind() == null))
                                 .collect(Collectors.toSet());
             default -> essence(answer);

@@ -19,6 +19,12 @@ public interface Side {
 
     Ranges ranges();
 
+    Copies copies();
+
+    Contents contents();
+
+    Versions versions();
+
     Tombstones tombstones();
 
     Journal journal();

@@ -283,7 +283,7 @@ class AmendTest {
     @Test
     void aParcelFromBeforeAnAmendmentDoesNotLandAfterIt() throws SQLException {
         try (MoveRig rig = moving()) {
-            Parcel late = rig.side(true).ranges().pack(List.of(List.of("1")));
+            Parcel late = rig.side(true).contents().pack(List.of(List.of("1")));
             rig.old.alter("ALTER TABLE parts ADD colour text");
             rig.amend();
             assertThatThrownBy(() -> rig.side(false).outbox().land(late)).hasMessageContaining("amendment");
@@ -349,7 +349,7 @@ class AmendTest {
 
             assertThat(rig.amend().faultyKeys("misfits")).containsExactly("1");
             assertThat(rig.side(false)
-                            .ranges()
+                            .contents()
                             .pack(List.of(List.of("1")))
                             .parts()
                             .toString())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -121,9 +122,10 @@ class ColumnNamesTest {
     }
 
     private static void copyAll(MoveRig rig) {
-        Ranges old = rig.side(true).ranges();
+        Copies old = rig.side(true).copies();
         Ranges next = rig.side(false).ranges();
         next.divide(rig.side(false).fences().read().orElseThrow().readmit(), old.survey());
-        next.unfinished(Ranges.Pass.COPY).forEach(range -> next.copyIn(range, old.copyOut(range, 100)));
+        next.unfinished(Ranges.Pass.COPY)
+                .forEach(range -> rig.side(false).copies().copyIn(range, old.copyOut(range, 100)));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
@@ -79,11 +80,11 @@ class EarlierDiskTest {
         try (MoveRig rig = jobs()) {
             Database.Backup backup = rig.backUp(rig.old);
             overhaul(rig, REWRITE).start().awaitMark();
-            Ranges old = rig.side(true).ranges();
+            Copies old = rig.side(true).copies();
             Ranges next = rig.side(false).ranges();
             next.divide(rig.side(false).fences().read().orElseThrow().readmit(), old.survey());
             Ranges.Range first = next.unfinished(Ranges.Pass.COPY).getFirst();
-            next.copyIn(first, old.copyOut(first, 1));
+            rig.side(false).copies().copyIn(first, old.copyOut(first, 1));
 
             backup.restore();
             rig.readmit().awaitWaiting("lacks a change to record 1 that raised no version");

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -174,12 +175,12 @@ sealed interface Migrating extends AutoCloseable {
 
         @Override
         public boolean copyChunk(int size) {
-            Ranges old = rig.side(true).ranges();
+            Copies old = rig.side(true).copies();
             Ranges next = rig.side(false).ranges();
             next.divide(rig.side(false).fences().read().orElseThrow().readmit(), old.survey());
             return next.unfinished(Ranges.Pass.COPY).stream()
                     .findFirst()
-                    .map(range -> next.copyIn(range, old.copyOut(range, size)))
+                    .map(range -> rig.side(false).copies().copyIn(range, old.copyOut(range, size)))
                     .orElse(false);
         }
 

@@ -18,7 +18,7 @@ class MisfitRetryTest {
     void inAMoveTheyClearOnceTheOtherHalvesAreCorrected() throws SQLException {
         try (Migrating.AcrossStores run = (Migrating.AcrossStores) Way.MOVE.start(SCHEMA, CasesTest.TO_GOODS)) {
             assertThat(run.fill().faultyKeys("misfits")).containsExactly("5", "6");
-            assertThat(run.rig().side(false).ranges().misfitsAfter(List.of("5"), 9))
+            assertThat(run.rig().side(false).contents().misfitsAfter(List.of("5"), 9))
                     .containsExactly(List.of("6"));
 
             run.write("UPDATE items SET code = 'first' WHERE id = 1; DELETE FROM items WHERE id = 2");

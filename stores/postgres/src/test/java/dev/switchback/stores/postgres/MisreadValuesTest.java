@@ -20,7 +20,7 @@ class MisreadValuesTest {
                 Json.MAPPER.readTree("{\"policies\": [\"id\"]}"))) {
             Rig.served(rig.start().fill().wrapped("INSERT INTO policies VALUES (1, '7 years'), (2, '1 day')"));
             List<List<String>> keys = List.of(List.of("1"), List.of("2"));
-            Parcel sent = rig.side(true).ranges().pack(keys);
+            Parcel sent = rig.side(true).contents().pack(keys);
             // It is also made a later version.
             Parcel misread = new Parcel(
                     sent.size(),
@@ -33,7 +33,7 @@ class MisreadValuesTest {
             rig.side(false).outbox().land(misread);
 
             assertThat(rig.awaitFault("misfits").faultyKeys("misfits")).containsExactly("1");
-            assertThat(rig.side(false).ranges().pack(keys).parts().toString()).contains("84 mons");
+            assertThat(rig.side(false).contents().pack(keys).parts().toString()).contains("84 mons");
         }
     }
 }

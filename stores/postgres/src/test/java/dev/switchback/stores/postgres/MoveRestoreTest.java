@@ -252,10 +252,10 @@ class MoveRestoreTest {
         Ranges ranges = rig.side(false).ranges();
         ranges.divide(
                 rig.side(false).fences().read().orElseThrow().readmit(),
-                rig.side(true).ranges().survey());
+                rig.side(true).copies().survey());
         Rig.served(rig.send(Kind.DELETE, "3", null));
         Ranges.Range first = ranges.unfinished(Ranges.Pass.COPY).getFirst();
-        ranges.copyIn(first, rig.side(true).ranges().copyOut(first, 1));
+        rig.side(false).copies().copyIn(first, rig.side(true).copies().copyOut(first, 1));
         rig.awaitMark();
 
         rig.restore(backup);

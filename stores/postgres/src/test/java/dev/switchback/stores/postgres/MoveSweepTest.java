@@ -96,7 +96,7 @@ class MoveSweepTest {
     void aCourierThatSleptThroughTheSweepBringsNothingBack(boolean cutOver) throws SQLException {
         fill(cutOver);
         patch("1");
-        Parcel late = rig.side(!cutOver).ranges().pack(List.of(List.of("1"), List.of("2")));
+        Parcel late = rig.side(!cutOver).contents().pack(List.of(List.of("1"), List.of("2")));
         Rig.served(rig.wrapped("DELETE FROM jobs WHERE id < 3"));
 
         rig.sweep().side(cutOver).outbox().land(late);

@@ -8,6 +8,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
@@ -60,7 +61,7 @@ class MoveTest {
             })
     void aCopyThatIsHeldNeverLandsOverALaterWrite(String write) throws Exception {
         adopt(OWN_KEY + "UPDATE boxes SET note = 'v7'").start();
-        Ranges old = rig.side(true).ranges();
+        Copies old = rig.side(true).copies();
         Ranges next = rig.side(false).ranges();
         next.divide(rig.side(false).fences().read().orElseThrow().readmit(), old.survey());
         Ranges.Range range = next.unfinished(Ranges.Pass.COPY).getFirst();
@@ -68,8 +69,8 @@ class MoveTest {
         Database mirror = rig.next.getFirst();
         Scope scope = Names.of(Fixtures.DATASET).scope();
         mirror.alter(scope.fill("SELECT pg_advisory_lock(${holdLock})"));
-        CompletableFuture<Boolean> held =
-                CompletableFuture.supplyAsync(() -> next.copyIn(range, read), Thread.ofVirtual()::start);
+        CompletableFuture<Boolean> held = CompletableFuture.supplyAsync(
+                () -> rig.side(false).copies().copyIn(range, read), Thread.ofVirtual()::start);
         while (!held.isDone()
                 && mirror.texts(
                                 "SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND locktype = 'advisory' AND NOT granted")
@@ -81,7 +82,7 @@ class MoveTest {
         mirror.alter(scope.fill("SELECT pg_advisory_unlock(${holdLock})"));
 
         assertThatThrownBy(held::join).hasMessageContaining("a newer record has landed");
-        while (!copies(next, range, read)) {
+        while (!copies(rig.side(false).copies(), range, read)) {
             Thread.sleep(5);
         }
         assertStoresAgree();
@@ -129,9 +130,9 @@ class MoveTest {
         }
     }
 
-    private static boolean copies(Ranges next, Ranges.Range range, Ranges.Chunk chunk) {
+    private static boolean copies(Copies into, Ranges.Range range, Ranges.Chunk chunk) {
         try {
-            return next.copyIn(range, chunk);
+            return into.copyIn(range, chunk);
         } catch (StoreException e) {
             assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED);
             return false;
@@ -316,7 +317,7 @@ class MoveTest {
                 .start();
         Ranges.Range all = new Ranges.Range(0, null, null, 0, 0, Epoch.NONE);
 
-        assertThat(rig.side(true).ranges().copyOut(all, 1000).parcel().size()).isBetween(6, 15);
+        assertThat(rig.side(true).copies().copyOut(all, 1000).parcel().size()).isBetween(6, 15);
         assertThat(rig.fill().faults()).isEmpty();
         rig.old.write("UPDATE boxes SET note = note || '.'");
         assertStoresAgree();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -45,14 +46,14 @@ class ParcelBytesTest {
 
     @Test
     void theCopyAndListsOfKeysGoInParcels() {
-        Ranges old = rig.side(true).ranges();
+        Copies old = rig.side(true).copies();
         assertThat(old.copyOut(new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)
                         .parcel()
                         .chars())
                 .isLessThan(MOST_CHARS);
 
         List<Parcel> parcels = new ArrayList<>();
-        old.parcels(KEYS).forEach(parcels::add);
+        rig.side(true).contents().parcels(KEYS).forEach(parcels::add);
         assertThat(parcels).allMatch(parcel -> parcel.chars() < MOST_CHARS);
         assertThat(parcels.stream().mapToInt(Parcel::size).sum()).isEqualTo(RECORDS);
     }
@@ -80,7 +81,7 @@ class ParcelBytesTest {
 
         try (var _ = Room.FOR_COURIERS.enter()) {
             assertThat(rig.side(true).outbox().take(List.of()).parcel().chars()).isGreaterThan(4_000_000);
-            assertThat(rig.side(true).ranges().parcels(KEYS).iterator().next().chars())
+            assertThat(rig.side(true).contents().parcels(KEYS).iterator().next().chars())
                     .isGreaterThan(4_000_000);
         }
     }

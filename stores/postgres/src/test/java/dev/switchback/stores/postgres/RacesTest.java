@@ -176,9 +176,9 @@ class RacesTest {
             run.copyChunk(1);
             Ranges next = rig.side(false).ranges();
             Ranges.Range range = next.unfinished(Ranges.Pass.COPY).getFirst();
-            Ranges.Chunk chunk = rig.side(true).ranges().copyOut(range, 2);
-            assertThat(next.copyIn(range, chunk)).isTrue();
-            assertThat(next.copyIn(range, chunk)).isFalse();
+            Ranges.Chunk chunk = rig.side(true).copies().copyOut(range, 2);
+            assertThat(rig.side(false).copies().copyIn(range, chunk)).isTrue();
+            assertThat(rig.side(false).copies().copyIn(range, chunk)).isFalse();
             assertThat(next.unfinished(Ranges.Pass.COPY).getFirst().done()).isEqualTo(3);
             assertLayoutsAgree(run.fill());
         }

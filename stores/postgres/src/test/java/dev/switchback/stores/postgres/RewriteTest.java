@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -108,19 +109,19 @@ class RewriteTest {
             Side side = rig.side(inOld);
             (inOld ? side.shard().authority() : rig.holding())
                     .write(List.of(rig.operation(Operation.Kind.PATCH, List.of("1"), "{}")), Rig.PATIENT.patience());
-            Ranges ranges = side.ranges();
-            Parcel parcel = ranges.pack(KEYS);
+            Contents contents = side.contents();
+            Parcel parcel = contents.pack(KEYS);
             assertUnmoved(
                     inOld ? rig.old : rig.next.getFirst(),
                     List.of(ROOT, CHILD, PARTITION),
                     Map.of(
                             "take", () -> side.outbox().take(List.of()).parcel(),
-                            "pack", () -> ranges.pack(KEYS),
-                            "survey", ranges::survey,
-                            "copy", () -> ranges.copyOut(ALL, 10),
-                            "digest", () -> ranges.digest(null, null, 10),
-                            "hashes", () -> ranges.hashes(null, null),
-                            "compare", () -> ranges.compare(parcel)));
+                            "pack", () -> contents.pack(KEYS),
+                            "survey", side.copies()::survey,
+                            "copy", () -> side.copies().copyOut(ALL, 10),
+                            "digest", () -> contents.digest(null, null, 10),
+                            "hashes", () -> contents.hashes(null, null),
+                            "compare", () -> contents.compare(parcel)));
         }
     }
 

@@ -129,7 +129,7 @@ class WholeTransactionTest {
                 .hasMessageContaining("only once the old store");
         assertThatThrownBy(() -> unheld.writeAtomically(writes, Duration.ofSeconds(20)))
                 .hasMessageContaining("only once the old store");
-        assertThatThrownBy(() -> rig.side(false).ranges().resend(List.of(List.of("1"))))
+        assertThatThrownBy(() -> rig.side(false).contents().resend(List.of(List.of("1"))))
                 .hasMessageContaining("only once the old store");
 
         assertBothStoresHold(before);

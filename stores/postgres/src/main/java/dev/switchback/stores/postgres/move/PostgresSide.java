@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.api.Contents;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
@@ -14,6 +16,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
+import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Keyless;
@@ -81,8 +84,23 @@ public record PostgresSide(
     }
 
     @Override
+    public Copies copies() {
+        return new PostgresCopies(site, link);
+    }
+
+    @Override
+    public Contents contents() {
+        return new PostgresContents(site, link, ending);
+    }
+
+    @Override
+    public Versions versions() {
+        return new PostgresVersions(site, link);
+    }
+
+    @Override
     public Ranges ranges() {
-        return new PostgresRanges(site, link, ending);
+        return new PostgresRanges(site, link);
     }
 
     @Override
