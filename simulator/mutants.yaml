@@ -87,8 +87,8 @@
     replacement: 'private boolean recordRun(Epoch epoch, String named) { String boot = String.valueOf(side.disk().boot);'
 - name: verify-copied
   rule: Verification never goes ahead of the copy
-  file: postgres/move/move_ranges.sql
-  text: "(r.copied OR '${progress}' = 'copied')"
+  file: postgres/codegen/pass.sql
+  text: "(copied OR '${progress}' = 'copied')"
   replacement: 'true'
   model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
 - name: repair-readmit

@@ -54,7 +54,7 @@ final class LayoutCode {
         parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("codegen/layout#types_hold"));
         parts.add(scope.render("codegen/keys#functions"));
-        parts.add(scope.render("codegen/backfill#cut_keys"));
+        parts.add(scope.render("codegen/pass#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));

@@ -104,20 +104,20 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .render("codegen/mirror#batches");
     }
 
+    private Scope passes() {
+        return PassCode.ofSplit(blueprint.scope())
+                .withStatements(blueprint.scope().fill("layout = ${mirror}"));
+    }
+
     private String backfill() {
-        return blueprint
-                .scope()
-                .with("inserts", layouts.inserts(blueprint.newTables()))
-                .render("codegen/backfill#functions");
+        return passes().with("inserts", layouts.inserts(blueprint.newTables())).render("codegen/backfill#functions");
     }
 
     private String verification() {
         Keys keys = blueprint.keys();
         String state = keys.names().state();
         List<MappedTable> all = blueprint.tables();
-        return blueprint
-                .scope()
-                .with(
+        return passes().with(
                         "driftOfRange",
                         drift(table -> keys.between("t.*", blueprint.pins().table(table), table.key(), "")))
                 .with(
@@ -139,9 +139,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                                 holdsBlurred(child))))
                 .with("everyKey", Sql.join("\nUNION ", all, this::keysInRange))
                 .with("everyRow", layouts.everyRow())
-                .with(
-                        "rangesJoinUp",
-                        new Scope().with("ranges", state + ".ranges").render("codegen/verify#ranges_join_up"))
+                .with("endLastRange", PassCode.ofSplit(blueprint.scope()).endLastRange())
                 .with("misfitsBetween", keys.between("t.*", state + ".misfits", keys.parts(), ""))
                 .with("differencesBetween", keys.between("t.ctid", state + ".differences", keys.parts(), ""))
                 .render("codegen/verify#functions");

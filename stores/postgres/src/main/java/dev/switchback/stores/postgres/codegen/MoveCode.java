@@ -155,8 +155,9 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         String records = "(" + blueprint.pins().records(blueprint.old()) + ")";
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
-        Scope scope = scope().with(
-                        "rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
+        PassCode pass = PassCode.ofLink(scope(), "_link");
+        Scope scope = pass.withStatements("true")
+                .with("rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
                 .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
                 .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
                 .with("versionsName", Sql.literal(names.state() + ".versions"))
@@ -187,11 +188,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         "differencesBetween",
                         keys.between("t.ctid", names.move() + ".differences", keys.parts(), IN_LINK))
                 .with("misfitsBetween", keys.between("t.*", names.move() + ".misfits", keys.parts(), IN_LINK))
-                .with(
-                        "rangesJoinUp",
-                        new Scope()
-                                .with("ranges", names.move() + ".ranges WHERE link = _link")
-                                .render("codegen/verify#ranges_join_up"));
+                .with("endLastRange", pass.endLastRange());
         String unread = scope.with(
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move/move_unread#functions");

@@ -175,7 +175,9 @@ public record FeedInstaller(Site site) {
         Scope scope =
                 Errors.addTo(keys.scope()).with("pinned", Blueprint.PINNED).with("dataErrors", Errors.DATA_ERRORS);
         if (!FeedFormat.exists(session, site.names())) {
-            session.execute(scope.with("format", FeedFormat.FIRST).render("index/feed#schema"));
+            session.execute(FeedFormat.withPasses(scope)
+                    .with("format", FeedFormat.FIRST)
+                    .render("index/feed#schema"));
         }
         FeedFormat.upgrade(session, site);
         new Neighbours(session, site.names()).afterCreatingOurs();

@@ -8,6 +8,7 @@ import dev.switchback.stores.api.Feed.Progress;
 import dev.switchback.stores.api.Feed.Seen;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.Flagged;
@@ -84,6 +85,7 @@ record FeedLooker(Site site, String index) {
                             .with(
                                     "differences",
                                     Flagged.query(site.names().feed() + ".differences" + ofLayout, "kind", "label"))
+                            .with("totals", PassCode.ofIndex(scope, "l.layout").totals())
                             .render("index/feed#look"),
                     Counted.class,
                     index);

@@ -17,6 +17,7 @@ import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
@@ -280,17 +281,19 @@ public final class PostgresFeed implements Feed {
     @Override
     public List<Ranges.Range> unfinished(LayoutId layout, Ranges.Pass pass) {
         try (Session session = site.server().background()) {
-            return session.records(of(pass).render("index/feed#unfinished"), Ranges.Range.class, layout.value());
+            return session.records(PassCode.ofIndex(scope, layout.value()).unfinished(pass), Ranges.Range.class);
         }
     }
 
     @Override
     public boolean advance(
             LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records) {
+        PassCode code = PassCode.ofIndex(scope, layout.value());
         return !calls.patiently(
-                        of(pass).render("index/feed#advance"),
+                        code.scope()
+                                .with("advance", code.advance(pass, "FROM chunk"))
+                                .render("index/feed#advance"),
                         _ -> true,
-                        layout.value(),
                         range.id(),
                         range.round(),
                         range.from(),
@@ -407,10 +410,6 @@ public final class PostgresFeed implements Feed {
         BatchRow last = rows.getLast();
         return new Batch(
                 List.copyOf(entries.values()), last.passed(), last.passed() < last.asked() || last.asked() >= limit);
-    }
-
-    private Scope of(Ranges.Pass pass) {
-        return scope.with("progress", pass == Ranges.Pass.COPY ? "copied" : "verified");
     }
 
     private static List<String> parts(List<? extends Versioned> entries) {

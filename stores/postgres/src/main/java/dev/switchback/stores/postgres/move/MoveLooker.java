@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Keyless;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Fingerprint;
 import dev.switchback.stores.postgres.model.Installed;
@@ -195,6 +196,7 @@ record MoveLooker(Site site, Move move, int link) {
         String look = Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
                 .with("standing", scope.render("move/move_fences#standing"))
                 .with("replicaLag", scope.render("shard/shard#replica_lag"))
+                .with("totals", PassCode.ofLink(scope, link).totals())
                 .render("move/move_ranges#look");
         String displaced = Flagged.query(
                 scope.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),

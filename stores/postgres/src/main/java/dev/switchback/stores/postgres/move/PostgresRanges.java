@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.Site;
@@ -20,13 +21,7 @@ record PostgresRanges(Site site, int link) implements Ranges {
     @Override
     public List<Range> unfinished(Pass pass) {
         try (Session session = calls().session()) {
-            return session.records(
-                    site.names()
-                            .scope()
-                            .with("progress", pass == Pass.COPY ? "copied" : "verified")
-                            .render("move/move_ranges#unfinished"),
-                    Range.class,
-                    link);
+            return session.records(PassCode.ofLink(site.names().scope(), link).unfinished(pass), Range.class);
         }
     }
 

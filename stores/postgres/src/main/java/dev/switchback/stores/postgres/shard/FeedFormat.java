@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.LatePosts;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -34,16 +35,11 @@ public final class FeedFormat {
         long format = session.number("SELECT format FROM " + names.feed() + ".format");
         if (format >= FIRST && format < CURRENT) {
             Keys keys = Keys.installed(session, names, site.slicing());
-            Scope scope = keys.scope()
+            Scope scope = withPasses(keys.scope())
                     .with("pinned", Blueprint.PINNED)
                     .with("versionsName", Sql.literal(names.state() + ".versions"))
                     .with("keyOfAfter", Sql.columns("_after.", keys.parts()))
-                    .with("keyOfLast", Sql.columns("_last.", keys.parts()))
-                    .with(
-                            "rangesJoinUp",
-                            new Scope()
-                                    .with("ranges", names.feed() + ".ranges WHERE layout = _layout")
-                                    .render("codegen/verify#ranges_join_up"));
+                    .with("keyOfLast", Sql.columns("_last.", keys.parts()));
             scope = scope.with("sourceFunction", Partitions.installed(scope).render("index/feed_sources#source"));
             // Each step does nothing to a schema of another format.
             session.execute(scope.render("index/feed_rounds#to_format_2"));
@@ -61,6 +57,11 @@ public final class FeedFormat {
                     .with("waiting", scope.render("index/feed_writes#waiting"))
                     .render("index/feed_batches#add_if_missing"));
         }
+    }
+
+    /** Adds the statements that the feed's functions share with other passes. */
+    public static Scope withPasses(Scope scope) {
+        return PassCode.ofIndex(scope, "_layout").withStatements("round = _round");
     }
 
     private static String writes(Scope scope, Keys keys) {

@@ -15,6 +15,7 @@ import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Keyless;
+import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -77,6 +78,7 @@ public record Looker(Site site) {
                 .with("routes", scope.render("shard/shard#routes"))
                 .with("replicaLag", scope.render("shard/shard#replica_lag"))
                 .with("outdated", scope.render("shard/shard#outdated"))
+                .with("totals", PassCode.ofSplit(scope).totals())
                 .render("shard/shard#look");
         Seen seen = session.records(
                         LookStart.withStampAndTriggers(site.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),

@@ -11,7 +11,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.divide() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _bounds ${code}.key[];
+  _bounds json;
   _records bigint;
 BEGIN
   IF NOT ${code}.enter_mirror() THEN
@@ -21,12 +21,8 @@ BEGIN
   IF EXISTS (SELECT FROM ${state}.ranges) THEN
     RETURN;
   END IF;
-  SELECT * INTO _records, _bounds FROM ${code}.cut_keys();
-  -- Whatever lies past the last key was written since mirroring began, so that range needs no copy.
-  INSERT INTO ${state}.ranges (id, after, upto, copied)
-  SELECT i, ${code}.parts_of(_bounds[i - 1]), ${code}.parts_of(_bounds[i]), i > cardinality(_bounds)
-  FROM generate_series(1, cardinality(_bounds) + 1) i;
-  UPDATE ${state}.mirror SET total_records = _records;
+  SELECT * INTO _records, _bounds FROM (${survey}) s;
+${divide}
 END $switchback$;
 
 -- Returns how many records it passed, or -1 if no range is free. The chunk is the one that yields a lock.
@@ -34,6 +30,10 @@ CREATE FUNCTION ${code}.copy_chunk(_size integer) RETURNS integer LANGUAGE plpgs
 #variable_conflict use_column
 DECLARE
   _range ${state}.ranges;
+  _id integer;
+  _from text[];
+  _ends text[];
+  _passed integer;
   _keys ${code}.key[];
   _records ${code}.record[];
   _claimed ${code}.key[];
@@ -42,11 +42,10 @@ BEGIN
   IF NOT ${code}.enter_mirror() THEN
     RETURN -1;
   END IF;
-  SELECT * INTO _range FROM ${state}.ranges WHERE NOT copied ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
-  IF NOT FOUND THEN
-    RETURN -1;
-  END IF;
-  _keys := ${code}.keys_between((${code}.keys_of(coalesce(_range.copied_to, _range.after)))[1], (${code}.keys_of(_range.upto))[1], _size);
+${claimToCopy}
+  _keys := ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_range.upto))[1], _size);
+  _passed := cardinality(_keys);
+  _ends := CASE WHEN _passed < _size THEN _range.upto ELSE ${code}.parts_of(_keys[_size]) END;
   _records := ${code}.load_old(_keys);
 
   -- A hold point: whoever has this lock stops the copy between its read and its claim.
@@ -78,11 +77,8 @@ ${inserts}
     PERFORM ${code}.mirror_forward(_claimed, _records);
   END;
 
-  UPDATE ${state}.ranges
-  SET copied_to = coalesce(${code}.parts_of(_keys[cardinality(_keys)]), copied_to), copied = cardinality(_keys) < _size,
-      copied_records = copied_records + cardinality(_keys)
-  WHERE id = _range.id;
-  RETURN cardinality(_keys);
+  ${advanceCopy};
+  RETURN _passed;
 END $switchback$;
 
 -- Stores records afresh, so that those which break a constraint added after the copy become misfits.
@@ -103,22 +99,3 @@ SELECT ${code}.refit(keys), cardinality(keys)
 FROM (SELECT ARRAY(SELECT DISTINCT ${key} FROM ${table} t
                    WHERE (${columns}) IS NOT NULL AND NOT EXISTS (SELECT FROM ${parent} p WHERE (${parentColumns}) = (${columns}))
                    LIMIT 200) AS keys) violators
-
--- name: cut_keys
--- An estimate of the number of records, and keys that cut them into even ranges. The last bound is the last key.
-CREATE FUNCTION ${code}.cut_keys(OUT _records bigint, OUT _bounds ${code}.key[]) LANGUAGE plpgsql STABLE AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), (SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree(${rootName})), 1));
-  _sample ${code}.key[];
-  _last ${code}.key;
-BEGIN
-  _sample := ARRAY(SELECT ${rootKey} FROM ${rootTable} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
-  _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
-  _bounds := ARRAY(
-    SELECT DISTINCT bound FROM (
-      SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
-      UNION ALL SELECT _last) b(bound)
-    WHERE (bound).k1 IS NOT NULL ORDER BY 1);
-END $switchback$;

@@ -73,22 +73,13 @@ END $switchback$;
 -- A round that is under way starts again if the tables or their triggers have changed, since its verdict would be void.
 CREATE FUNCTION ${code}.begin_round(_layout bigint, _round bigint, _repair text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
-DECLARE
-  _open ${state}.ranges;
-  _last ${code}.key;
 BEGIN
   UPDATE ${state}.mirror SET round = _round, repair = _repair, round_fingerprint = ${code}.fingerprint()
   WHERE layout = _layout
     AND (round < _round OR round = _round AND verified_round < round AND round_fingerprint <> ${code}.fingerprint());
   IF FOUND THEN
-    UPDATE ${state}.ranges SET verified_to = NULL, verified = false, verified_records = 0;
-    -- What has been inserted since the last round gets a range with an end.
-    SELECT * INTO _open FROM ${state}.ranges WHERE upto IS NULL;
-    _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
-    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > (${code}.keys_of(_open.after))[1]) THEN
-      UPDATE ${state}.ranges SET upto = ${code}.parts_of(_last) WHERE id = _open.id;
-      INSERT INTO ${state}.ranges (id, after, copied) VALUES (_open.id + 1, ${code}.parts_of(_last), true);
-    END IF;
+    ${restartRound}
+    ${endLastRange}
   END IF;
 END $switchback$;
 
@@ -97,6 +88,10 @@ CREATE FUNCTION ${code}.verify_chunk(_size integer) RETURNS integer LANGUAGE plp
 #variable_conflict use_column
 DECLARE
   _range ${state}.ranges;
+  _id integer;
+  _from text[];
+  _ends text[];
+  _passed integer;
   _repair text;
   _after ${code}.key;
   _upto ${code}.key;
@@ -108,20 +103,20 @@ BEGIN
   IF NOT ${code}.enter_mirror() THEN
     RETURN -1;
   END IF;
-  SELECT * INTO _range FROM ${state}.ranges WHERE copied AND NOT verified ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
-  IF NOT FOUND THEN
-    RETURN -1;
-  END IF;
+${claimToVerify}
   _repair := (SELECT repair FROM ${state}.mirror);
-  _after := (${code}.keys_of(coalesce(_range.verified_to, _range.after)))[1];
+  _after := (${code}.keys_of(_from))[1];
   _upto := (${code}.keys_of(_range.upto))[1];
   IF _range.upto IS NULL THEN
     -- Inserts keep extending the last range. Its chunks grow, so that verification overtakes them.
     _size := least(_size + _range.verified_records / 2, greatest(_size, 20000));
   END IF;
   _keys := ${code}.keys_between(_after, _upto, _size);
-  IF cardinality(_keys) = _size THEN
+  _passed := cardinality(_keys);
+  _ends := _range.upto;
+  IF _passed = _size THEN
     _upto := _keys[_size];
+    _ends := ${code}.parts_of(_upto);
   END IF;
 
   _suspects := ${code}.suspects(_after, _upto);
@@ -146,19 +141,13 @@ BEGIN
     END IF;
   END LOOP;
 
-  UPDATE ${state}.ranges
-  SET verified_to = ${code}.parts_of(_upto), verified = cardinality(_keys) < _size, verified_records = verified_records + cardinality(_keys)
-  WHERE id = _range.id;
-  RETURN cardinality(_keys);
+  ${advanceVerification};
+  RETURN _passed;
 END $switchback$;
 
--- Gives the verdict only if the verified ranges join up from one infinity to the other.
 CREATE FUNCTION ${code}.finish_round() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  PERFORM FROM ${state}.mirror WHERE layout = ${mirror} FOR UPDATE;
-  UPDATE ${state}.mirror SET verified_round = round, verdict_fingerprint = round_fingerprint
-  WHERE layout = ${mirror} AND verified_round < round
-    AND (${rangesJoinUp});
+  ${finishRound}
 END $switchback$;
 
 -- name: keep_round
@@ -167,7 +156,3 @@ UPDATE ${state}.mirror SET round_fingerprint = 'kept' WHERE round_fingerprint = 
 
 -- name: resume_round
 UPDATE ${state}.mirror SET round_fingerprint = ${fingerprint} WHERE round_fingerprint = 'kept';
-
--- name: ranges_join_up
-SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
-FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM ${ranges}) r

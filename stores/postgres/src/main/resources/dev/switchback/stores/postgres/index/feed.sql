@@ -119,16 +119,17 @@ END $switchback$;
 
 -- Whatever lies past the last key was written since the layout was attached, so that range needs no copy.
 CREATE FUNCTION ${feed}.divide(_layout bigint) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _records bigint;
+  _bounds json;
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
   PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
-  IF FOUND AND NOT EXISTS (SELECT FROM ${feed}.ranges WHERE layout = _layout) THEN
-    WITH cut AS (SELECT * FROM ${code}.cut_keys()),
-    counted AS (UPDATE ${feed}.layouts SET total_records = (SELECT _records FROM cut) WHERE layout = _layout)
-    INSERT INTO ${feed}.ranges (layout, id, after, upto, copied)
-    SELECT _layout, i, ${code}.parts_of(_bounds[i - 1]), ${code}.parts_of(_bounds[i]), i > cardinality(_bounds)
-    FROM cut, generate_series(1, cardinality(_bounds) + 1) i;
+  IF NOT FOUND OR EXISTS (SELECT FROM ${feed}.ranges WHERE layout = _layout) THEN
+    RETURN;
   END IF;
+  SELECT * INTO _records, _bounds FROM (${survey}) s;
+${divide}
 END $switchback$;
 
 -- name: documents
@@ -243,8 +244,7 @@ SELECT l.layout, l.round, l.verified_round, l.total_records, l.verified_round > 
        l.verified_round > 0 AND l.verified_round <= l.lost_round AS disk_was_old,
        r.copied, r.copied_records, r.verified_records, ${misfits} AS misfits, ${differences} AS differences
 FROM ${feed}.layouts l,
-     LATERAL (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records
-              FROM ${feed}.ranges WHERE layout = l.layout) r
+     LATERAL (${totals}) r
 WHERE l.index = ? ORDER BY l.layout
 
 -- name: glance
@@ -256,18 +256,11 @@ SELECT concat_ws(' ', (SELECT epoch FROM ${state}.state), (SELECT concat(token, 
                        FROM ${feed}.layouts WHERE index = ${index} ORDER BY layout),
                  EXISTS (SELECT FROM ${feed}.standing_misfits), EXISTS (SELECT FROM ${feed}.differences))
 
--- name: unfinished
-SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, 0 AS readmit
-FROM ${feed}.ranges r JOIN ${feed}.layouts l USING (layout)
-WHERE layout = ? AND NOT r.${progress} ORDER BY r.id
-
 -- name: advance
 -- Losing this in a crash only has the chunk run again, so it does not wait for the disk.
-UPDATE ${feed}.ranges r
-SET ${progress}_to = c.ends, ${progress} = c.ends IS NOT DISTINCT FROM upto, ${progress}_records = ${progress}_records + c.records
-FROM (SELECT ?::bigint AS layout, ?::integer AS id, ?::bigint AS round, ?::text[] AS began, ?::text[] AS ends, ?::integer AS records) c
-WHERE r.layout = c.layout AND r.id = c.id AND NOT ${progress} AND coalesce(${progress}_to, after) IS NOT DISTINCT FROM c.began
-  AND EXISTS (SELECT FROM ${feed}.layouts l WHERE l.layout = c.layout AND l.round = c.round FOR SHARE)
+WITH chunk (_id, _round, _from, _ends, _passed) AS (SELECT ?::integer, ?::bigint, ?::text[], ?::text[], ?::integer)
+${advance}
+  AND EXISTS (SELECT FROM ${feed}.layouts WHERE ${own} AND round = _round FOR SHARE)
 RETURNING set_config('synchronous_commit', 'off', true)
 
 -- name: note_differences

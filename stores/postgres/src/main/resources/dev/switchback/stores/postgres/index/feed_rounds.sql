@@ -37,7 +37,7 @@ BEGIN
     altered = ARRAY(SELECT t.altered FROM ${feed}.triggers t WHERE t.altered IS NOT NULL)
   WHERE layout = _layout AND round < _round;
   IF FOUND THEN
-    UPDATE ${feed}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE layout = _layout;
+    ${restartRound}
   END IF;
 END $switchback$;
 
@@ -76,9 +76,7 @@ END $switchback$;
 
 CREATE OR REPLACE FUNCTION ${feed}.finish_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
-  UPDATE ${feed}.layouts SET verified_round = round, verdict_mark = round_mark, verdict_horizon = round_horizon
-  WHERE layout = _layout AND verified_round < round AND round = _round AND (${rangesJoinUp});
+  ${finishRound}
   IF FOUND THEN
     DELETE FROM ${feed}.differences WHERE layout = _layout AND round < (SELECT round FROM ${feed}.layouts WHERE layout = _layout);
   END IF;

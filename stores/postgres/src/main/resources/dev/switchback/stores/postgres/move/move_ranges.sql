@@ -33,21 +33,16 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.survey(OUT records bigint, OUT bounds json) LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 BEGIN
-  SELECT s._records / ${linksPerShard}, to_json(ARRAY(SELECT to_json(${code}.parts_of(bound)) FROM (SELECT unnest(s._bounds) AS bound) b))
-  INTO records, bounds FROM ${code}.cut_keys() s;
+  SELECT s.estimate / ${linksPerShard}, s.cuts INTO records, bounds FROM (${survey}) s;
 END $switchback$;
 
--- Whatever lies past the last bound was written since the mirror was attached, so that range needs no copy.
 CREATE FUNCTION ${code}.divide(_link integer, _epoch bigint, _records bigint, _bounds json) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  UPDATE ${move}.links SET total_records = _records
-  WHERE link = _link AND readmit = _epoch AND NOT EXISTS (SELECT FROM ${move}.ranges WHERE link = _link);
-  IF FOUND THEN
-    INSERT INTO ${move}.ranges (link, id, after, upto, copied)
-    SELECT _link, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
-    FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
-          FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  PERFORM FROM ${move}.links WHERE link = _link AND readmit = _epoch FOR NO KEY UPDATE;
+  IF NOT FOUND OR EXISTS (SELECT FROM ${move}.ranges WHERE link = _link) THEN
+    RETURN;
   END IF;
+${divide}
 END $switchback$;
 
 -- Only the records that have been written since adoption have version rows, here and in the new store.
@@ -85,13 +80,14 @@ DECLARE
   _unread text[];
   _held ${code}.item[];
   _versions ${code}.item[];
+  _id integer := _range;
+  _passed integer := _parcel.size;
   _expected integer;
   _stored boolean := true;
   _context text;
 BEGIN
   PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
-  UPDATE ${move}.ranges SET copied_to = _ends, copied = _ends = upto, copied_records = copied_records + _parcel.size
-  WHERE link = _link AND id = _range AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  ${advanceCopy};
   IF NOT FOUND THEN
     RETURN false;
   END IF;
@@ -286,20 +282,11 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.begin_round(_link integer, _round bigint, _old_fingerprint text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
-DECLARE
-  _open ${move}.ranges;
-  _last ${code}.key;
 BEGIN
   UPDATE ${move}.links SET round = _round, round_fingerprint = ${code}.fingerprint() || _old_fingerprint WHERE link = _link AND round < _round;
   IF FOUND THEN
-    UPDATE ${move}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE link = _link;
-    -- What has been inserted since the last round gets a range with an end.
-    SELECT * INTO _open FROM ${move}.ranges WHERE link = _link AND upto IS NULL;
-    _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
-    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > ${code}.key_of(_open.after)) THEN
-      UPDATE ${move}.ranges SET upto = ${code}.parts_of(_last) WHERE link = _link AND id = _open.id;
-      INSERT INTO ${move}.ranges (link, id, after, copied) VALUES (_link, _open.id + 1, ${code}.parts_of(_last), true);
-    END IF;
+    ${restartRound}
+    ${endLastRange}
   END IF;
 END $switchback$;
 
@@ -311,11 +298,12 @@ RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchbac
 DECLARE
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key := ${code}.key_of(_ends);
+  _id integer := _range;
+  _passed integer := _size;
 BEGIN
   PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock}), ${code}.require_valid(_link);
   PERFORM FROM ${move}.ranges WHERE link = _link AND id = _range FOR UPDATE;
-  UPDATE ${move}.ranges SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto, verified_records = verified_records + _size
-  WHERE link = _link AND id = _range AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from
+  ${advanceVerification}
     AND EXISTS (SELECT FROM ${move}.links WHERE link = _link AND round = _round AND readmit = _readmit);
   IF NOT FOUND THEN
     RETURN false;
@@ -337,9 +325,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.finish_round(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  PERFORM FROM ${move}.links WHERE link = _link FOR UPDATE;
-  UPDATE ${move}.links SET verified_round = round, verdict_fingerprint = round_fingerprint
-  WHERE link = _link AND verified_round < round AND (${rangesJoinUp});
+  ${finishRound}
 END $switchback$;
 
 CREATE FUNCTION ${code}.require_reconciling(_link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
@@ -388,12 +374,6 @@ END $switchback$;
 SELECT passed, ${columns}
 FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}(${arguments}, parts[:passed * ${keyWidth}]) parcel
 
--- name: unfinished
--- A restore can take the copy back under a round of verification, which must not then go ahead of it.
-SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, l.readmit
-FROM ${move}.ranges r JOIN ${move}.links l USING (link)
-WHERE link = ? AND NOT r.${progress} AND (r.copied OR '${progress}' = 'copied') AND NOT l.reconciling ORDER BY r.id
-
 -- name: look
 SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
        ${code}.fingerprint() AS fingerprint,
@@ -404,8 +384,7 @@ SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
        ARRAY(SELECT DISTINCT who FROM ${move}.writers ORDER BY 1 LIMIT 10) AS writers,
        ${replicaLag} AS replica_lag_millis
 FROM ${move}.links l,
-     (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records
-      FROM ${move}.ranges WHERE link = ${link}) r
+     (${totals}) r
 WHERE l.link = ${link}
 
 -- name: update_writers

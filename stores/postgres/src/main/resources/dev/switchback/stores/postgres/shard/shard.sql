@@ -34,7 +34,7 @@ SELECT (SELECT to_json(i) FROM (${installed}) i) AS installed,
 FROM ${state}.state s
 JOIN ${state}.boot b ON b.started_at = pg_postmaster_start_time()
 LEFT JOIN ${state}.mirror m ON true,
-(SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records FROM ${state}.ranges) r
+(${totals}) r
 
 -- name: flagged
 -- From PostgreSQL 16 on, the DISTINCT of one aggregate reorders the input of the others, so the keys state their order.
