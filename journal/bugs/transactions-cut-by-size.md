@@ -15,7 +15,7 @@ Each bound on a parcel was met by silently sending less. `take` cut the old stor
 ## Fix
 | Bound | Now |
 |---|---|
-| A backlog's parcel | It takes the rest of each transaction that it touches, and of those that share a record with that, up to 20,000 records or 16 MB. So does a record that goes ahead. Only a larger transaction goes in parts. |
+| A backlog's parcel | It takes the rest of each transaction that it touches, and of those that share a record with that, up to 20,000 records or 16 MB. So does a record that goes ahead. A larger one went in parts, until there were [deposits](../depositing-a-backlog.md). |
 | The steps | 8 MB. Past that the parcel says so, and an old store with a trigger of its own refuses it with `54000`. |
 | One record, written by SQL in the old store | 32 MB of text, or `54000` before the commit |
 
@@ -25,7 +25,7 @@ Each bound on a parcel was met by silently sending less. `take` cut the old stor
 - Measuring the record at each write would cost a child row as much as all its siblings. It is measured if the statement wrote over 64 kB as stored, and at every 64th version.
 
 ## What is left
-A record that was too large before the move still stops its link's copy. During a long outage the outbox keeps only each record's last entry, which forgets some ties. SQL on a layout that
+A record that was too large before the move still stops its link's copy. SQL on a layout that
 the plan maps to other tables has no steps.
 
 ## Test

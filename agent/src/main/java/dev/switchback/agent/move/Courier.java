@@ -42,7 +42,9 @@ public final class Courier {
     private final Rounds<Boolean> glances;
     private final Landed landed = new Landed();
     private final Compaction compaction;
+    private final Freight freight;
     private volatile boolean backlog;
+    private volatile boolean hasMetBulk;
     private volatile long takeDueNanos = System.nanoTime();
     private volatile @Nullable Suspension suspension;
 
@@ -53,6 +55,7 @@ public final class Courier {
         this.sender = sender;
         this.receiver = receiver;
         this.compaction = new Compaction(sender::compact);
+        this.freight = new Freight(sender, receiver, threads);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
         this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
     }
@@ -147,7 +150,7 @@ public final class Courier {
             });
         }
         if (!first.isEmpty()) {
-            round.answerForKeys(taken, taken.firstCovered());
+            round.answerForKeys(taken, taken.firstCovered(), taken.held());
         }
         if (!taken.more()) {
             round.answerEarly(taken);
@@ -156,9 +159,34 @@ public final class Courier {
             sender.clear(parcel);
         }
         compaction.noteCleared(parcel.size());
-        if (!taken.more()) {
+        if (taken.bulk()) {
+            carryBulk(round);
+        } else if (!taken.more()) {
+            if (hasMetBulk && !taken.alone()) {
+                // Its last records have gone as an ordinary parcel.
+                hasMetBulk = false;
+                landWholeDeposit();
+            }
             takeDueNanos = System.nanoTime() + BETWEEN_TAKES.toNanos();
             round.answer(taken);
+        }
+    }
+
+    private void carryBulk(Rounds<Outbox.Taken>.Round round) {
+        hasMetBulk = true;
+        Parcel part = round.deliver(receiver::landDeposited);
+        if (part.size() == 0) {
+            freight.press();
+        } else {
+            sender.clear(part);
+            compaction.noteCleared(part.size());
+        }
+    }
+
+    /** For whoever compares the stores: until then the new one may show only a part of a transaction. */
+    void landWholeDeposit() {
+        while (receiver.landDeposited().size() > 0) {
+            // It clears no entry, since the sender may be on another disk by now.
         }
     }
 

@@ -23,6 +23,7 @@ final class Reconciler {
     Reconciler(Ends ends, Epoch epoch) {
         this.ends = ends;
         this.epoch = epoch;
+        ends.courier().landWholeDeposit();
         this.suspects = new Suspects(ends, epoch);
     }
 

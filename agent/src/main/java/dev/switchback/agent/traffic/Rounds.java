@@ -96,10 +96,17 @@ public final class Rounds<T> {
 
         /** For a trip that has covered so many of the {@link #keys}, from the first, though not everything. */
         public void answerForKeys(T result, int covered) {
+            answerForKeys(result, covered, Set.of());
+        }
+
+        /** The same for one that has passed over some of those. */
+        public void answerForKeys(T result, int covered, Set<List<String>> passedOver) {
             int passed = 0;
             for (Waiter<T> waiter : members) {
                 passed += waiter.keys().size();
-                if (!waiter.keys().isEmpty() && passed <= covered) {
+                if (!waiter.keys().isEmpty()
+                        && passed <= covered
+                        && waiter.keys().stream().noneMatch(passedOver::contains)) {
                     waiter.done().complete(result);
                 }
             }

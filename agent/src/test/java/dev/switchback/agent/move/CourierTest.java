@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -54,11 +57,31 @@ class CourierTest {
         var fitted = courier.settle(KEY, null, PATIENCE);
         var leftOut = courier.settle(List.of(List.of("8")), null, PATIENCE);
         carry(first, taken(true));
-        carry(expect("take [[7], [8]]"), new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1));
+        carry(
+                expect("take [[7], [8]]"),
+                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1, false, Set.of()));
 
         var _ = expect("take [[8]]");
         assertThat(fitted).isCompleted();
         assertThat(leftOut).isNotDone();
+    }
+
+    @Test
+    void aWaiterWhoseRecordAwaitsADepositHoldsUpNoLaterOne() throws InterruptedException {
+        var _ = courier.settle(PATIENCE);
+        var first = expect("take []");
+        var held = courier.settle(KEY, null, PATIENCE);
+        var apart = courier.settle(List.of(List.of("8")), null, PATIENCE);
+        carry(first, taken(true));
+        carry(
+                expect("take [[7], [8]]"),
+                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 2, true, Set.copyOf(KEY)));
+        expect("land deposited").complete(SOME);
+        expect("clear").complete(true);
+
+        var _ = expect("take [[7]]");
+        assertThat(apart).isCompleted();
+        assertThat(held).isNotDone();
     }
 
     @Test
@@ -184,6 +207,21 @@ class CourierTest {
         @Override
         public void land(Parcel parcel) {
             call("land");
+        }
+
+        @Override
+        public Optional<Deposit> beginDeposit() {
+            return Optional.of((Deposit) call("begin deposit"));
+        }
+
+        @Override
+        public void fill(Deposit deposit) {
+            call("fill");
+        }
+
+        @Override
+        public Parcel landDeposited() {
+            return (Parcel) call("land deposited");
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.switchback.simulator.stores;
 
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
@@ -8,6 +9,7 @@ import dev.switchback.stores.api.StoreException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Follows move_outbox.sql, move_landing.sql and move_own.sql, for outboxes that fit in one parcel. */
@@ -101,6 +103,22 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         if (!item.version().equals(Disk.UNWRITTEN)) {
             side.disk().versions.put(item.key(), item.version());
         }
+    }
+
+    /** One parcel holds any transaction here. */
+    @Override
+    public Optional<Deposit> beginDeposit() {
+        return Optional.empty();
+    }
+
+    @Override
+    public void fill(Deposit deposit) {
+        throw new IllegalStateException("no deposit was begun");
+    }
+
+    @Override
+    public Parcel landDeposited() {
+        return new Parcel(0, List.of());
     }
 
     @Override

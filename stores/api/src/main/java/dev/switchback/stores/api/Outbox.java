@@ -5,6 +5,8 @@ import dev.switchback.protocol.Version;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * How the old store of a link sends its writes to the new one. The other way is {@link Decisions}, but for a readmit, in which either
@@ -17,7 +19,9 @@ public interface Outbox {
      *
      * @param admittedAt the epoch since which the server has not restarted
      * @param more the parcel is only a part of the outbox
-     * @param firstCovered how many of the keys that were to go first, from their start, it leaves nothing out for
+     * @param firstCovered how many of the keys that were to go first, from their start, it leaves nothing out for, but the held
+     * @param bulk the backlog has more than a parcel can hold that belongs together, and goes by a {@link Deposit}
+     * @param held those of the keys that were to go first that must wait until it is committed
      */
     record Taken(
             Epoch admittedAt,
@@ -26,13 +30,15 @@ public interface Outbox {
             List<Epoch> epochs,
             boolean more,
             Parcel parcel,
-            int firstCovered) {
+            int firstCovered,
+            boolean bulk,
+            Set<List<String>> held) {
 
         public static final int ALL = Integer.MAX_VALUE;
 
         public Taken(
                 Epoch admittedAt, boolean reconciling, boolean alone, List<Epoch> epochs, boolean more, Parcel parcel) {
-            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL);
+            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL, false, Set.of());
         }
     }
 
@@ -44,6 +50,15 @@ public interface Outbox {
      * hold as misfits, and the old one fails with {@link StoreException#CANNOT_TAKE_BACK}.
      */
     void land(Parcel parcel);
+
+    /** In the new store. Empty while another is being made, or has yet to land. */
+    Optional<Deposit> beginDeposit();
+
+    /** In the old store: adds the whole outbox from one snapshot, and commits. Its records may then be taken apart. */
+    void fill(Deposit deposit);
+
+    /** In the new store: lands one deposited part, and gives its versions to {@link #clear}. Its size is 0 if none was left. */
+    Parcel landDeposited();
 
     /** Removes the entries that a parcel which has landed covers. */
     void clear(Parcel landed);

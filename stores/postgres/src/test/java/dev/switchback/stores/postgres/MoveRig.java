@@ -74,7 +74,7 @@ final class MoveRig implements AutoCloseable {
     final List<Database> next = new ArrayList<>();
     private final List<Database> oldShards = new ArrayList<>();
     private final PostgresDriver driver = new PostgresDriver();
-    private final LoneAgent agent = new LoneAgent(driver);
+    private LoneAgent agent = new LoneAgent(driver);
     private StoreSpec store;
     private Slicing slicing;
     private Layout layout;
@@ -452,6 +452,12 @@ final class MoveRig implements AutoCloseable {
     /** Leaves every later step to the test. */
     void stopAgent() {
         agent.close();
+    }
+
+    MoveRig startAgent() {
+        agent = new LoneAgent(driver);
+        agent.obey(orders);
+        return this;
     }
 
     /** With sessions of its own, since the store may have been replaced. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Copies;
+import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -64,6 +65,9 @@ class ParcelBytesTest {
         // Too large to go whole.
         rig.old.write("UPDATE boxes SET label = CASE WHEN id BETWEEN 21 AND 40 THEN repeat('x', 500000) END");
         Outbox outbox = rig.side(true).outbox();
+        try (Deposit deposit = rig.side(false).outbox().beginDeposit().orElseThrow()) {
+            outbox.fill(deposit);
+        }
 
         assertThat(outbox.take(List.of()))
                 .matches(Outbox.Taken::more)

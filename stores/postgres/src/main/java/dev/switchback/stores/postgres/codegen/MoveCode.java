@@ -28,6 +28,9 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final int UNIT_BYTES = 16 << 20;
 
+    /** The most entries of the old store's outbox that travel together. More go by a deposit. */
+    private static final int TIED_ENTRIES = 2_000;
+
     /** The largest record that SQL may leave in the old store. An agent with the usual heap can read twice that. */
     private static final int RECORD_BYTES = 32 << 20;
 
@@ -113,6 +116,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         Sql.textArray(Errors.SYSTEM_CLASSES.stream().sorted().toList()))
                 .with("unitRecords", UNIT_RECORDS)
                 .with("unitBytes", UNIT_BYTES)
+                .with("tiedEntries", TIED_ENTRIES)
                 .with("stepBytes", STEP_BYTES)
                 .with("recordBytes", RECORD_BYTES)
                 .with("wroteMore", FurtherRecords.CODE)
@@ -125,7 +129,10 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         .render("move/move_outbox#functions")
                 + "\n" + new AddedCode(blueprint).functions(scope)
                 + "\n" + scope.render("move/move_effects#functions")
-                + "\n" + scope.render("move/move_units#functions")
+                + "\n" + scope.render("move/move_deposits#functions")
+                + "\n"
+                + scope.with("writersOfK", scope.render("move/move_units#writers"))
+                        .render("move/move_units#functions")
                 + "\n" + scope.render("move/move_steps#functions")
                 + "\n" + scope.render("move/move_landing#functions")
                 + "\n" + scope.render("move/move_held_back#functions")

@@ -2,13 +2,16 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.ResultSet;
@@ -21,9 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the functions of move_outbox.sql, move_landing.sql and move_own.sql. */
+/** Calls the functions of move_outbox.sql, move_landing.sql, move_deposits.sql and move_own.sql. */
 public final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;
@@ -61,7 +66,7 @@ public final class PostgresOutbox implements Outbox {
                         return session.queryWithin(
                                         allowed,
                                         take,
-                                        PostgresOutbox::taken,
+                                        row -> taken(row, List.copyOf(first)),
                                         Parcels.parameters(link, limit, Parcels.parts(first)))
                                 .getFirst();
                     }
@@ -69,15 +74,81 @@ public final class PostgresOutbox implements Outbox {
                 taken -> taken.parcel().chars());
     }
 
-    private static Taken taken(ResultSet row) throws SQLException {
+    private static Taken taken(ResultSet row, List<List<String>> first) throws SQLException {
+        List<String> held = Parcels.texts(row, 7);
         return new Taken(
                 new Epoch(row.getLong(1)),
                 row.getBoolean(2),
                 row.getBoolean(3),
                 Parcels.epochs(row, 4),
                 row.getBoolean(5),
-                Parcels.read(row, 7),
-                Objects.requireNonNullElse(row.getObject(6, Integer.class), Taken.ALL));
+                Parcels.read(row, 8),
+                Objects.requireNonNullElse(row.getObject(6, Integer.class), Taken.ALL),
+                held != null,
+                held == null
+                        ? Set.of()
+                        : held.stream().map(Integer::parseInt).map(first::get).collect(Collectors.toSet()));
+    }
+
+    @Override
+    public Optional<Deposit> beginDeposit() {
+        return PostgresDeposit.begin(new LinkCalls(site, link));
+    }
+
+    @Override
+    public void fill(Deposit deposit) {
+        try (Session session = new LinkCalls(site, link).session()) {
+            session.beginSnapshot(
+                            "READ ONLY",
+                            Installed.require(session, site.names()).tables())
+                    .execute(PostgresDeposit.PATIENCE);
+            Backlog backlog = session.records(scope.fill("SELECT * FROM ${code}.open_backlog(?)"), Backlog.class, link)
+                    .getFirst();
+            long sent = 0;
+            for (Parcel part = partAfter(session, sent); part.size() > 0; part = partAfter(session, sent)) {
+                deposit.add(part);
+                sent += part.size();
+            }
+            session.commit("");
+            deposit.commit();
+            session.texts(scope.render("move/move_deposits#note_deposited"), link, backlog.stamp(), backlog.snapshot());
+        }
+    }
+
+    private record Backlog(long stamp, String snapshot) {}
+
+    private Parcel partAfter(Session snapshot, long records) {
+        String query = "SELECT " + Parcels.columnsIfThereIsRoom("''")
+                + scope.fill(" FROM ${code}.part_of_backlog(?, ?, ?) parcel");
+        snapshot.execute("SAVEPOINT part");
+        Parcel part = Room.read(
+                allowed -> {
+                    // A try that had no room has failed.
+                    snapshot.execute("ROLLBACK TO part");
+                    return snapshot.queryWithin(
+                                    allowed, query, row -> Parcels.read(row, 1), link, records, RECORDS_AT_ONCE)
+                            .getFirst();
+                },
+                Parcel::chars);
+        snapshot.execute("RELEASE part");
+        return part;
+    }
+
+    @Override
+    public Parcel landDeposited() {
+        String query = "SELECT " + Parcels.COLUMNS + scope.fill(" FROM ${code}.land_deposited(?) parcel");
+        // An earlier release's functions take no deposits.
+        return Errors.unlessUndefined(
+                true,
+                () -> {
+                    try (Session session = site.server().courier()) {
+                        Parcel landed = session.query(query, row -> Parcels.read(row, 1), link)
+                                .getFirst();
+                        awaitOtherMoves(session);
+                        return landed;
+                    }
+                },
+                () -> new Parcel(0, List.of()));
     }
 
     @Override
@@ -164,6 +235,9 @@ public final class PostgresOutbox implements Outbox {
     public void thin() {
         try (Session session = site.server().background()) {
             session.awaitRepliesFor(VACUUM_LIMIT);
+            if (session.hasRelation(site.names().code() + ".backlogs")) {
+                session.texts(scope.render("move/move_deposits#note_untied"), link);
+            }
             session.execute(site.thinning(site.names().move() + ".outbox", "link = " + link));
         }
         compact();

@@ -19,6 +19,7 @@ public record Names(String dataset, String state, String code) {
     private static final int WRITER_LOCKS = 0x53574221;
     private static final int SLOT_LOCKS = 0x53574211;
     private static final int FIRST_LINK_LOCK = 0x53580000;
+    private static final int FIRST_DEPOSIT_LOCK = 0x53780000;
 
     public static Names of(String dataset) {
         return new Names(dataset, Sql.identifier("switchback_" + dataset), Sql.identifier("switchbackfn_" + dataset));
@@ -80,6 +81,7 @@ public record Names(String dataset, String state, String code) {
                 .with("sqlName", Sql.literal(sql()))
                 .with("buildLock", BUILD_LOCKS + ", " + lock)
                 .with("slotLocks", SLOT_LOCKS)
+                .with("depositLocks", ((long) lock << 32) + FIRST_DEPOSIT_LOCK)
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)

@@ -46,7 +46,7 @@ BEGIN
 END $switchback$;
 
 -- name: thin_outbox
--- A courier sends a record as it is now, and transactions from this outbox need not land whole, so one entry says as much as many.
+-- A courier sends a record as it is now, so one entry says as much as many, but for which transactions wrote it.
 -- One stays for each spelling of a key, since an index may have a document under each.
 DELETE FROM ${outbox} WHERE ctid = ANY (ARRAY(
   SELECT ctid FROM ${outbox} WHERE ctid = ANY (ARRAY(

@@ -186,10 +186,11 @@ BEGIN
 END $switchback$;
 
 -- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead
--- of their turn. If that leaves some of them out, it says how many are covered.
+-- of their turn. If that leaves some of them out, it says how many are covered. There are held places, which count
+-- from 0, only if the backlog goes by a deposit.
 CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint,
   OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel,
-  OUT covered integer)
+  OUT covered integer, OUT held integer[])
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -217,7 +218,10 @@ BEGIN
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
     _fitting := coalesce(${code}.parcelful(_awaited), cardinality(_awaited), 0);
-    _whole := ${code}.whole_transactions(_link, _awaited[:_fitting] || _keys);
+    _whole := ${code}.whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting);
+    held := CASE WHEN _whole._bulk
+                 THEN ARRAY(SELECT k.ordinality - 1 FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
+                            WHERE ROW(${keyOfK})::${code}.key = ANY (_whole._held)) END;
     covered := _places[least(_fitting, _whole._taken) + 1] - 1;
     _keys := _whole._keys;
   END IF;
@@ -349,7 +353,7 @@ CREATE INDEX IF NOT EXISTS outbox_by_transaction ON ${move}.outbox (xid) WHERE x
 ${dropUnused}
 
 -- name: take
--- An earlier release's function may not give covered, and that name then finds the outer column.
-SELECT taken.* FROM (SELECT NULL::integer AS covered) absent,
-  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, ${columns}
+-- An earlier release's function may not give covered or held, and those names then find the outer columns.
+SELECT taken.* FROM (SELECT NULL::integer AS covered, NULL::integer[] AS held) absent,
+  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, held::text[], ${columns}
     FROM ${code}.take(?, ?, ?::text[])) taken

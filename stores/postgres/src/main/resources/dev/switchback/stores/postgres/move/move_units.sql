@@ -1,5 +1,5 @@
 -- How much travels in one parcel. A transaction goes whole, or a restore of its store between two parcels would keep a
--- part of it.
+-- part of it. What no parcel can hold goes by move_deposits.sql.
 
 -- name: functions
 -- The length of these records' text, or as much of it as passes _most.
@@ -48,77 +48,86 @@ BEGIN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${code}.is_bulk(_xid bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE xid = _xid AND xid <> 0 OFFSET ${unitRecords});
-END $switchback$;
-
--- Their records that are still in the outbox.
-CREATE FUNCTION ${code}.posted_by(_link integer, _xids bigint[]) RETURNS ${code}.key[]
+-- A record travels as its last writer left it, so transactions that share one are tied together. Gives those that are
+-- tied to this record, and their records. There are no _keys if that is too much for one parcel.
+CREATE FUNCTION ${code}.tied_to(_link integer, _key ${code}.key, _deposited pg_snapshot, OUT _xids bigint[],
+  OUT _keys ${code}.key[])
 LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _fresh ${code}.key[] := ARRAY[_key];
+  _further bigint[];
+  _entries integer := 0;
 BEGIN
-  RETURN ARRAY(
-    SELECT DISTINCT ROW(${keyOfK})::${code}.key FROM unnest(_xids) x(id),
-      LATERAL (SELECT * FROM ${move}.outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
-    WHERE k.link = _link);
-END $switchback$;
-
--- A record travels as its last writer left it, so transactions that share one are tied together. Bulk work is tied to
--- none.
-CREATE FUNCTION ${code}.tied_to(_link integer, _xid bigint) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN ARRAY(
-    WITH RECURSIVE tied(id) AS (
-      SELECT _xid
-      UNION
-      SELECT other.xid FROM tied, LATERAL (
-        SELECT DISTINCT e.xid FROM unnest(${code}.posted_by(_link, ARRAY[tied.id])) k,
-          LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e
-        WHERE e.xid NOT IN (0, tied.id) OFFSET 0) other
-      WHERE NOT ${code}.is_bulk(other.xid))
-    SELECT id FROM tied LIMIT 100);
+  _xids := '{}';
+  _keys := _fresh;
+  WHILE _fresh <> '{}' LOOP
+    _further := ARRAY(
+      SELECT e.xid FROM unnest(_fresh) k, LATERAL (${writersOfK}) e EXCEPT SELECT unnest(_xids));
+    _xids := _xids || _further;
+    _fresh := ARRAY(
+      SELECT ROW(${keyOfK})::${code}.key FROM unnest(_further) x(id),
+        LATERAL (SELECT * FROM ${move}.outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
+      WHERE k.link = _link LIMIT ${tiedEntries} + 1);
+    _entries := _entries + cardinality(_fresh);
+    EXIT WHEN _entries > ${tiedEntries};
+    _fresh := ARRAY(SELECT unnest(_fresh) EXCEPT SELECT unnest(_keys));
+    _keys := _keys || _fresh;
+  END LOOP;
+  IF (CASE WHEN _entries > ${tiedEntries} THEN true WHEN cardinality(_keys) > 1
+           THEN ${code}.fitting(trim_array(_keys, 1), 2 * ${parcelBytes}) IS NOT NULL END) THEN
+    _keys := NULL;
+  END IF;
 END $switchback$;
 
 -- The first _taken of these records, with the rest of their transactions. It ends with the transaction that fills a
--- parcel. Only one that no parcel can hold goes in parts.
-CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], OUT _keys ${code}.key[],
-  OUT _taken integer)
+-- parcel, or with _bulk, at a record that is left to a deposit. Of the first _awaited it passes over those that must be
+-- deposited first, and gives them as _held.
+CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], _awaited integer,
+  OUT _keys ${code}.key[], OUT _taken integer, OUT _held ${code}.key[], OUT _bulk boolean)
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
-  _entry record;
-  _done bigint[] := '{}';
-  _tied bigint[];
-  _unit ${code}.key[];
+  _deposited pg_snapshot := ${code}.deposited(_link);
+  _untied boolean := EXISTS (SELECT FROM ${code}.backlogs WHERE link = _link AND untied);
+  _sent bigint[] := '{}';
+  _large bigint[] := '{}';
+  _xid bigint;
+  _tied record;
   _bytes bigint := 0;
+  k ${code}.key;
 BEGIN
-  _keys := '{}';
-  _taken := cardinality(_wanted);
-  FOR _entry IN
-    SELECT min(k.ordinality) AS place, e.xid FROM unnest(_wanted) WITH ORDINALITY k,
-      LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e
-    WHERE e.xid <> 0 GROUP BY e.xid ORDER BY 1, 2
-  LOOP
-    CONTINUE WHEN _entry.xid = ANY (_done);
-    IF _bytes > ${parcelBytes} OR cardinality(_keys) >= 1000 THEN
-      -- The first record goes in any case, or one that very many have written would never go.
-      _taken := greatest(_entry.place - 1, 1);
-      EXIT;
+  SELECT '{}', 0, '{}', false INTO _keys, _taken, _held, _bulk;
+  FOREACH k IN ARRAY _wanted LOOP
+    IF _taken >= _awaited AND _deposited IS NOT NULL THEN
+      _bulk := _bulk OR EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid <> 0
+                                  AND pg_visible_in_snapshot(xid::text::xid8, _deposited));
     END IF;
-    _tied := ARRAY[_entry.xid];
-    _unit := CASE WHEN NOT ${code}.is_bulk(_entry.xid) THEN ${code}.posted_by(_link, _tied) END;
-    IF (CASE WHEN _unit IS NOT NULL THEN ${code}.is_portable(_unit) END) THEN
-      _tied := ${code}.tied_to(_link, _entry.xid);
-      IF cardinality(_tied) > 1 THEN
-        IF ${code}.is_portable(${code}.posted_by(_link, _tied)) THEN
-          _unit := ${code}.posted_by(_link, _tied);
-        ELSE
-          _tied := ARRAY[_entry.xid];
-        END IF;
+    EXIT WHEN _bulk AND _taken >= _awaited;
+    -- Its writers are tied to each other, so one stands for all.
+    _xid := (SELECT xid FROM (${writersOfK}) e LIMIT 1);
+    IF _untied OR _xid = ANY (_large) THEN
+      _held := _held || k;
+    ELSIF _xid IS NULL THEN
+      _keys := _keys || k;
+    ELSIF _xid <> ALL (_sent) THEN
+      EXIT WHEN _bytes > ${parcelBytes} OR cardinality(_keys) >= 1000;
+      _tied := ${code}.tied_to(_link, k, _deposited);
+      IF _tied._keys IS NULL THEN
+        _large := _large || _tied._xids;
+        _held := _held || k;
+      ELSE
+        _sent := _sent || _tied._xids;
+        _keys := _keys || _tied._keys;
+        _bytes := _bytes + CASE WHEN cardinality(_tied._keys) > 1 THEN ${code}.bytes_of(_tied._keys, ${parcelBytes})
+                                ELSE 0 END;
       END IF;
-      _keys := _keys || _unit;
-      _bytes := _bytes + ${code}.bytes_of(_unit, ${parcelBytes});
     END IF;
-    _done := _done || _tied;
+    _bulk := _held <> '{}';
+    _taken := _taken + 1;
   END LOOP;
-  _keys := ARRAY(SELECT unnest(_wanted[:_taken]) UNION SELECT unnest(_keys));
+  _keys := ARRAY(SELECT DISTINCT unnest(_keys));
 END $switchback$;
+
+-- name: writers
+-- The transactions that have an entry for the record k, and are in no deposit.
+SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid <> 0
+  AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT ${tiedEntries} + 1
