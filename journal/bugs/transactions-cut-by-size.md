@@ -25,8 +25,7 @@ Each bound on a parcel was met by silently sending less. `take` cut the old stor
 - Measuring the record at each write would cost a child row as much as all its siblings. It is measured if the statement wrote over 64 kB as stored, and at every 64th version.
 
 ## What is left
-A record that was too large before the move still stops its link's copy. SQL on a layout that
-the plan maps to other tables has no steps.
+A record that was too large before the move still stops its link's copy.
 
 ## Test
 `ParcelBytesTest.aTransactionThatOneParcelCanHoldIsNeverCut` and `noWriteLeavesARecordThatNoAgentCouldHold`; `WholeTransactionTest.aTriggerThatStaysSeesEachStatementOrTheTransactionIsRefused`.

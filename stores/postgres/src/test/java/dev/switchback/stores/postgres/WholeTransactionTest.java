@@ -214,6 +214,26 @@ class WholeTransactionTest {
     }
 
     @Test
+    void andEachStatementOnMappedTablesThatLeavesARecordWhole() throws SQLException {
+        rig = new MoveRig(
+                "CREATE TABLE accounts (id integer PRIMARY KEY, balance integer NOT NULL); INSERT INTO accounts VALUES (1, 0);" + HISTORY,
+                Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
+        rig.start(Json.MAPPER.readTree("""
+                {"create": "CREATE TABLE holders (id integer PRIMARY KEY); CREATE TABLE funds (id integer PRIMARY KEY, balance integer)",
+                 "tables": {"holders": {"record_key": ["id"]}, "funds": {"record_key": ["id"]}},
+                 "record": "SELECT id, balance FROM holders LEFT JOIN funds USING (id)"}"""), 1, null);
+        rig.fill().cutOver();
+
+        Rig.served(rig.wrapped("""
+                UPDATE funds SET balance = 1; UPDATE funds SET balance = 2;
+                DELETE FROM funds; INSERT INTO funds VALUES (1, 0);
+                INSERT INTO holders VALUES (2); INSERT INTO funds VALUES (2, 3); UPDATE funds SET balance = 4 WHERE id = 2"""));
+
+        assertThat(rig.old.texts("SELECT balance FROM history ORDER BY n")).containsExactly("1", "2", "0", "4");
+        assertThat(rig.wrapped("UPDATE funds SET balance = 5; DELETE FROM funds").toString()).contains("422");
+    }
+
+    @Test
     void aLaterStatementDoesNotExcuseOneThatBreaksARule() throws SQLException {
         List<String> before = cutOver("").old.rowsOf(TABLES);
 

@@ -59,7 +59,7 @@ DECLARE
   _items ${code}.item[] := ${code}.unpack(_parcel);
   _refusal ${code}.refusal;
 BEGIN
-  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step < 0) END) THEN
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -1) END) THEN
     IF EXISTS (SELECT FROM ${code}.triggered_tables()) THEN
       RETURN ROW('54000', format(
         'a trigger that stays in the old store must see each statement, and until contract one'

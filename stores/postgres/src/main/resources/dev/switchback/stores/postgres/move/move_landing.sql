@@ -113,6 +113,10 @@ DECLARE
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
   _ignored := set_config(${keysBeingPut}, _keys::text, true);
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -2) END) THEN
+    _ignored := ${code}.store_mapped_steps(_steps);
+    _steps := NULL;
+  END IF;
   FOR _step IN SELECT array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records,
     bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP

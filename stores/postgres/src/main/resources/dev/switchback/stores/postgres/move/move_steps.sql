@@ -4,8 +4,8 @@
 
 -- name: functions
 -- No row is ever committed. Step 0 has all of a transaction's keys, and a row at step -1 says that some statements are
--- left out. A step has ended once its records are here. It has rekeyed if an UPDATE changed a row's key, which would
--- land as a delete and an insert.
+-- left out. One at step -2 says that they are statements on mapped tables. A step has ended once its records are here.
+-- It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
 CREATE TABLE ${code}.steps (
   xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false,
     record text,
@@ -60,18 +60,21 @@ CREATE FUNCTION ${code}.note_step(_keys ${code}.key[], _rekeyed boolean, _ends b
 DECLARE
   _so_far ${code}.progress := nullif(current_setting(${progress}, true), '')::${code}.progress;
   _own bigint := pg_current_xact_id()::text;
-  -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
-  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes}
-    WHEN ${keepsTables} THEN ${stepBytes} ELSE -1 END;
+  _is_batch boolean := current_setting(${writer}, true) IS NOT DISTINCT FROM 'routed';
+  -- A batch is bounded by its reply.
+  _most bigint := CASE WHEN _is_batch THEN ${unitBytes} ELSE ${stepBytes} END;
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
     SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
     FROM ${code}.steps WHERE xid = _own AND step > 0;
+    IF NOT (${keepsTables} OR _is_batch) THEN
+      INSERT INTO ${code}.steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
+    END IF;
   END IF;
   IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
     _so_far.step := _so_far.step + 1;
-    IF _so_far.bytes > _most AND _most >= 0 THEN
+    IF _so_far.bytes > _most THEN
       INSERT INTO ${code}.steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
@@ -83,4 +86,31 @@ BEGIN
     _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
   END IF;
   PERFORM set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+END $switchback$;
+
+-- In the old store. Mapped tables may take several statements for one write, and leave a record half made in between.
+-- So a step that this store would refuse, or that would set off a delete action, is left to the next one that writes
+-- one of its records. Only a trigger can tell these steps from their sum.
+CREATE FUNCTION ${code}.store_mapped_steps(_steps ${code}.step[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _step record;
+  _context text;
+  _ignored text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${code}.triggered_tables()) THEN
+    RETURN;
+  END IF;
+  FOR _step IN SELECT array_agg(key) AS keys, array_agg(record) AS records, bool_or(rekeyed) AS rekeyed
+               FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
+    BEGIN
+      _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE 'rows' END, true);
+      PERFORM ${code}.store_watched(_step.keys, ARRAY(SELECT ${code}.record_of(unnest(_step.records))), false, 'never');
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+      IF ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
 END $switchback$;
