@@ -132,16 +132,31 @@ record Arbiter(Ends ends, Epoch epoch) {
     }
 
     /**
-     * A misfit has no rows in the new store, so the old one judges the record that is kept there. It passes over one that its own
-     * rows do not give back, which would differ though nothing had changed.
+     * A misfit has no rows in the new store, so the old one judges the record that is kept there. Rows that hold more than a record
+     * tells would differ from it though nothing had changed, so of those only the record counts.
      */
     private void forEachDifferentMisfit(List<List<String>> misfits, Consumer<List<List<String>>> action) {
         Contents old = ends.old().contents();
         for (Parcel parcel : old.parcels(misfits)) {
-            List<List<String>> whole = keysOf(old.compare(parcel), itself -> itself.kind() == null);
+            List<Ranges.Comparison> withItself = old.compare(parcel);
+            List<List<String>> whole = keysOf(withItself, itself -> itself.kind() == null);
             if (!whole.isEmpty()) {
                 forEachDifference(ends.next(), whole, action);
             }
+            List<List<String>> retold = keysOf(withItself, itself -> itself.isUnfit() && isToldOtherwise(itself.key()));
+            if (!retold.isEmpty()) {
+                action.accept(retold);
+            }
+        }
+    }
+
+    private boolean isToldOtherwise(List<String> key) {
+        Ranges old = ends.old().ranges();
+        Parcel kept = ends.next().ranges().pack(List.of(key));
+        Ranges.Comparison versions = old.compare(kept).getFirst();
+        try (var _ = Room.besideTheLastRead()) {
+            return versions.theirs().equals(versions.ours())
+                    && !ends.old().side().journal().disputes().haveSameRecords(kept, old.pack(List.of(key)));
         }
     }
 
