@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.stores.postgres.move.LastWrites;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -259,7 +260,30 @@ public final class PostgresDriver implements StoreDriver {
                 () -> IntStream.range(0, dataset.store().shards().size())
                         .mapToObj(each -> site(dataset, dataset.store(), each, null))
                         .toList(),
-                Ending.BY_ITSELF);
+                Ending.BY_ITSELF,
+                orders -> giveLastWrites(orders, shard));
+    }
+
+    private void giveLastWrites(DatasetOrders dataset, int shard) {
+        Leftovers leftovers = dataset.leftovers();
+        if (leftovers != null) {
+            Survivor survivor = survivor(dataset, shard);
+            survivor.missedEnd(leftovers)
+                    .ifPresent(end -> new LastWrites(
+                                    survivor.site(),
+                                    IntStream.range(0, leftovers.store().shards().size())
+                                            .mapToObj(each -> siteOfRemnant(dataset, leftovers, each))
+                                            .toList())
+                            .give(end));
+        }
+    }
+
+    private Survivor survivor(DatasetOrders dataset, int shard) {
+        return new Survivor(site(dataset, dataset.store(), shard, null), dataset.store().shardName(shard));
+    }
+
+    private Site siteOfRemnant(DatasetOrders dataset, Leftovers leftovers, int shard) {
+        return site(dataset, leftovers.store(), shard, leftovers.contracted() ? null : new LayoutId(leftovers.move().value() + 1));
     }
 
     @Override
@@ -369,22 +393,15 @@ public final class PostgresDriver implements StoreDriver {
     public Remnant openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
         Remnant remnant = new PostgresRemnant(
-                site(
-                        dataset,
-                        leftovers.store(),
-                        shard,
-                        leftovers.contracted()
-                                ? null
-                                : new LayoutId(leftovers.move().value() + 1)),
+                siteOfRemnant(dataset, leftovers, shard),
                 moving -> moving.isOld() == leftovers.contracted()
                         && moving.layout().value() <= leftovers.move().value(),
                 false);
-        StoreSpec kept = dataset.store();
         return new SpareRemnant(
                 remnant,
                 leftovers,
-                IntStream.range(0, kept.shards().size())
-                        .mapToObj(index -> new Survivor(site(dataset, kept, index, null), kept.shardName(index)))
+                IntStream.range(0, dataset.store().shards().size())
+                        .mapToObj(index -> survivor(dataset, index))
                         .toList());
     }
 

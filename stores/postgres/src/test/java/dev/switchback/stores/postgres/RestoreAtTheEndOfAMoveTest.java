@@ -34,26 +34,48 @@ class RestoreAtTheEndOfAMoveTest {
         rig.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSurvivorIsGivenTheWritesThatItLacks(boolean contract) throws SQLException {
+        rig.start().fill();
+        Database survivor = contract ? rig.cutOver().next.getFirst() : rig.old;
+        Database other = contract ? rig.old : next;
+        Database.Backup earlier = rig.awaitMark().backUp(survivor);
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
+        Rig.served(rig.send(Kind.DELETE, "2", null));
+        String tombstone = Names.of(Fixtures.DATASET).scope().fill("SELECT k1 FROM ${state}.versions WHERE k1 = 2");
+        for (int sweep = 0; sweep < 20 && !other.texts(tombstone).isEmpty(); sweep++) {
+            rig.sweep();
+        }
+        assertThat(other.texts(tombstone)).isEmpty();
+        Rig.served(rig.send(Kind.DELETE, "3", null));
+        Rig.served(rig.send(Kind.PUT, "5", "{\"tries\": 1}"));
+        if (contract) {
+            rig.beginContract().awaitFacts(facts -> facts.move().alone());
+        }
+
+        restoreWhileTheDropWaits(earlier, other, contract ? rig::commitContract : rig::commitRemoval);
+
+        rig.awaitFacts(facts -> facts.admitted() && facts.move() == null);
+        assertThat(survivor.texts("SELECT jobs::text FROM jobs ORDER BY id")).containsExactly("(1,5)", "(4,0)", "(5,1)");
+    }
+
     @Test
-    void contractKeepsTheOldTables() throws SQLException {
-        Database.Backup earlier = rig.start().fill().cutOver().backUp(next);
+    void contractKeepsTheOldTablesIfTheNewStoreCannotTakeOne() throws SQLException {
+        Database.Backup earlier = rig.start().fill().cutOver().awaitMark().backUp(next);
 
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
         rig.beginContract().awaitFacts(facts -> facts.move().alone());
 
-        restoreWhileTheDropWaits(earlier, rig.old, rig::commitContract);
+        restoreWhileTheDropWaits(earlier.writtenAtOnce("ALTER TABLE jobs ADD CHECK (tries < 5)"), rig.old, rig::commitContract);
 
         assertTheWriteIsKept(next, rig.old);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRemovalKeepsTheNewTables(boolean fromBeforeTheMove) throws SQLException {
-        Database.Backup earlier = (fromBeforeTheMove ? rig : rig.start().fill()).backUp(rig.old);
-        if (fromBeforeTheMove) {
-            rig.start().fill();
-        }
-        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
+    @Test
+    void aRemovalKeepsTheNewTablesIfNoJournalReachesTheDisk() throws SQLException {
+        Database.Backup earlier = rig.backUp(rig.old);
+        Rig.served(rig.start().fill().send(Kind.PATCH, "1", "{\"tries\": 5}"));
 
         restoreWhileTheDropWaits(earlier, next, rig::commitRemoval);
 

@@ -201,7 +201,8 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .render("move/move_unread#functions");
         return unread + "\n" + scope.render("move/move_ranges#functions") + "\n"
                 + scope.render("move/move_tombstones#functions")
-                + "\n" + scope.render("move/move_journal#functions") + "\n" + scope.render("codegen/unfenced#table")
+                + "\n" + scope.render("move/move_journal#functions")
+                + "\n" + scope.render("move/move_last_writes#functions") + "\n" + scope.render("codegen/unfenced#table")
                 + "\n"
                 + scope.with("keyWidth", keys.parts().size()).render("codegen/unfenced#in_a_move");
     }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import java.util.function.Consumer;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Authority;
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store all of the dataset's shards, for a step that must turn out alike on each
  * @param ending of its routed writes
+ * @param catchUp gives it what it lacks of a move that has just ended, where that can be done
  */
-public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending) implements Shard {
+public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending, Consumer<DatasetOrders> catchUp) implements Shard {
     private static final int VERSIONS_AT_ONCE = 2_000;
 
     public PostgresShard(Site site) {
@@ -33,7 +35,7 @@ public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending
     }
 
     public PostgresShard(Site site, Ending ending) {
-        this(site, () -> List.of(site), ending);
+        this(site, () -> List.of(site), ending, _ -> {});
     }
 
     @Override
@@ -69,6 +71,7 @@ public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending
     public void apply(DatasetOrders orders, LockAttempt attempt) {
         Runnable step = () -> new Installer(site, store, orders, attempt).apply();
         if (orders.migration() == null) {
+            catchUp.accept(orders);
             site.server().routineSteps().inTurn(step);
         } else {
             amendBeforeAReadmit(orders, orders.migration(), attempt);

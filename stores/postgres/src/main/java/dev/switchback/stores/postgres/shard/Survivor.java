@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import java.util.Optional;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Leftovers;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** A shard of the store that a move has ended in, while the other store still has its tables. */
 public record Survivor(Site site, String name) {
 
-    /** No link is left to catch an earlier disk up, so it must not answer, and the other store must keep what it lacks. */
+    /** The epoch at which the move ended, if this disk is from before that. */
+    public Optional<Epoch> missedEnd(Leftovers leftovers) {
+        return Optional.ofNullable(leftovers.aloneAt()).filter(end -> !hadComeToServeAlone(end));
+    }
+
+    /** An earlier disk that has not been given the last writes must not answer, and the other store must keep what it lacks. */
     public void requireEveryWrite(@Nullable Leftovers leftovers) {
-        if (leftovers != null && leftovers.aloneAt() != null && !hadComeToServeAlone(leftovers.aloneAt())) {
+        if (leftovers != null && missedEnd(leftovers).isPresent()) {
             throw ProblemException.refused(
                     "old_disk",
                     name + " is on a disk from before its move ended, so it stays closed, and store "
