@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.stores.postgres.move.LastWrites;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -45,6 +44,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.move.LastWrites;
 import dev.switchback.stores.postgres.move.PostgresRemnant;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.move.Sealing;
@@ -271,7 +271,9 @@ public final class PostgresDriver implements StoreDriver {
             survivor.missedEnd(leftovers)
                     .ifPresent(end -> new LastWrites(
                                     survivor.site(),
-                                    IntStream.range(0, leftovers.store().shards().size())
+                                    IntStream.range(
+                                                    0,
+                                                    leftovers.store().shards().size())
                                             .mapToObj(each -> siteOfRemnant(dataset, leftovers, each))
                                             .toList())
                             .give(end));
@@ -279,11 +281,16 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     private Survivor survivor(DatasetOrders dataset, int shard) {
-        return new Survivor(site(dataset, dataset.store(), shard, null), dataset.store().shardName(shard));
+        return new Survivor(
+                site(dataset, dataset.store(), shard, null), dataset.store().shardName(shard));
     }
 
     private Site siteOfRemnant(DatasetOrders dataset, Leftovers leftovers, int shard) {
-        return site(dataset, leftovers.store(), shard, leftovers.contracted() ? null : new LayoutId(leftovers.move().value() + 1));
+        return site(
+                dataset,
+                leftovers.store(),
+                shard,
+                leftovers.contracted() ? null : new LayoutId(leftovers.move().value() + 1));
     }
 
     @Override

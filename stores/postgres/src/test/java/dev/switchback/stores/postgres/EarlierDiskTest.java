@@ -80,7 +80,8 @@ class EarlierDiskTest {
         try (MoveRig rig = jobs()) {
             rig.old.write("INSERT INTO steps VALUES (8, 1), (9, 1)");
             Database.Backup backup = rig.backUp(rig.old);
-            rig.old.alter("ALTER TABLE jobs DISABLE TRIGGER USER; INSERT INTO jobs VALUES (8, 9), (9, 9); ALTER TABLE jobs ENABLE TRIGGER USER");
+            rig.old.alter(
+                    "ALTER TABLE jobs DISABLE TRIGGER USER; INSERT INTO jobs VALUES (8, 9), (9, 9); ALTER TABLE jobs ENABLE TRIGGER USER");
             List<String> before = rig.old.rowsOf(TABLES);
             rig.start().next.getFirst().alter("ALTER TABLE jobs ADD CHECK (tries < 5)");
             rig.fill().awaitMark().awaitFault("misfits");

@@ -57,7 +57,8 @@ class RestoreAtTheEndOfAMoveTest {
         restoreWhileTheDropWaits(earlier, other, contract ? rig::commitContract : rig::commitRemoval);
 
         rig.awaitFacts(facts -> facts.admitted() && facts.move() == null);
-        assertThat(survivor.texts("SELECT jobs::text FROM jobs ORDER BY id")).containsExactly("(1,5)", "(4,0)", "(5,1)");
+        assertThat(survivor.texts("SELECT jobs::text FROM jobs ORDER BY id"))
+                .containsExactly("(1,5)", "(4,0)", "(5,1)");
     }
 
     @Test
@@ -67,7 +68,8 @@ class RestoreAtTheEndOfAMoveTest {
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
         rig.beginContract().awaitFacts(facts -> facts.move().alone());
 
-        restoreWhileTheDropWaits(earlier.writtenAtOnce("ALTER TABLE jobs ADD CHECK (tries < 5)"), rig.old, rig::commitContract);
+        restoreWhileTheDropWaits(
+                earlier.writtenAtOnce("ALTER TABLE jobs ADD CHECK (tries < 5)"), rig.old, rig::commitContract);
 
         assertTheWriteIsKept(next, rig.old);
     }

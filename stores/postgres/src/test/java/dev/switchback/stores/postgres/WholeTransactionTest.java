@@ -216,7 +216,8 @@ class WholeTransactionTest {
     @Test
     void andEachStatementOnMappedTablesThatLeavesARecordWhole() throws SQLException {
         rig = new MoveRig(
-                "CREATE TABLE accounts (id integer PRIMARY KEY, balance integer NOT NULL); INSERT INTO accounts VALUES (1, 0);" + HISTORY,
+                "CREATE TABLE accounts (id integer PRIMARY KEY, balance integer NOT NULL); INSERT INTO accounts VALUES (1, 0);"
+                        + HISTORY,
                 Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
         rig.start(Json.MAPPER.readTree("""
                 {"create": "CREATE TABLE holders (id integer PRIMARY KEY); CREATE TABLE funds (id integer PRIMARY KEY, balance integer)",
@@ -230,7 +231,9 @@ class WholeTransactionTest {
                 INSERT INTO holders VALUES (2); INSERT INTO funds VALUES (2, 3); UPDATE funds SET balance = 4 WHERE id = 2"""));
 
         assertThat(rig.old.texts("SELECT balance FROM history ORDER BY n")).containsExactly("1", "2", "0", "4");
-        assertThat(rig.wrapped("UPDATE funds SET balance = 5; DELETE FROM funds").toString()).contains("422");
+        assertThat(rig.wrapped("UPDATE funds SET balance = 5; DELETE FROM funds")
+                        .toString())
+                .contains("422");
     }
 
     @Test

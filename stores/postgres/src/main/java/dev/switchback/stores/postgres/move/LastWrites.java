@@ -35,11 +35,16 @@ public record LastWrites(Site survivor, List<Site> others) {
             session.begin("").execute(scope().render(STATEMENTS + "claim"));
             List<Behind> links = session.records(scope().render(STATEMENTS + "behind"), Behind.class, aloneAt.value());
             if (!links.isEmpty()
-                    && links.stream().allMatch(link -> sourceFor(link).filter(source -> fill(session, source, aloneAt)).isPresent())) {
+                    && links.stream()
+                            .allMatch(link -> sourceFor(link)
+                                    .filter(source -> fill(session, source, aloneAt))
+                                    .isPresent())) {
                 session.commit("");
                 LoggerFactory.getLogger(LastWrites.class)
-                        .warn("shard {} of {} is on a disk from before its move ended; it has been given every write until that end",
-                                survivor.index(), survivor.names().dataset());
+                        .warn(
+                                "shard {} of {} is on a disk from before its move ended; it has been given every write until that end",
+                                survivor.index(),
+                                survivor.names().dataset());
             }
         }
     }
@@ -54,10 +59,15 @@ public record LastWrites(Site survivor, List<Site> others) {
         return others.stream()
                 .filter(this::canTakePart)
                 .map(other -> new LinkCalls(other, link.link()))
-                .flatMap(calls -> calls.call(
+                .flatMap(calls -> calls
+                        .call(
                                 "SELECT place FROM ${code}.place_of_mark(?, ?, ?, ?, ?) place WHERE place IS NOT NULL",
                                 row -> new Source(calls, row.getLong(1)),
-                                link.link(), link.readmit(), link.inOld(), link.inNew(), link.amendment())
+                                link.link(),
+                                link.readmit(),
+                                link.inOld(),
+                                link.inNew(),
+                                link.amendment())
                         .stream())
                 .findFirst();
     }
@@ -72,10 +82,15 @@ public record LastWrites(Site survivor, List<Site> others) {
             before = refused;
         }
         int link = source.calls().link();
-        List<String> sequences = source.calls().call(scope().render(STATEMENTS + "sequences"), Parcels::key, link).getFirst();
+        List<String> sequences = source.calls()
+                .call(scope().render(STATEMENTS + "sequences"), Parcels::key, link)
+                .getFirst();
         return session.isTrue(
                 scope().fill("SELECT ${code}.end_last_writes(?, ?, ?::text::bigint[], ?::text::bigint[])"),
-                link, aloneAt.value(), sequences.getFirst(), sequences.getLast());
+                link,
+                aloneAt.value(),
+                sequences.getFirst(),
+                sequences.getLast());
     }
 
     /** Says how many parcels had a record that was refused. */
@@ -85,10 +100,14 @@ public record LastWrites(Site survivor, List<Site> others) {
         int refused = 0;
         List<Change> page = changesAfter(calls, source.place());
         while (!page.isEmpty()) {
-            for (Parcel parcel : calls.packAll("pack_last_writes", String.valueOf(calls.link()), page.stream().map(Change::key).toList())) {
+            for (Parcel parcel : calls.packAll(
+                    "pack_last_writes",
+                    String.valueOf(calls.link()),
+                    page.stream().map(Change::key).toList())) {
                 refused += session.isTrue(store, Parcels.parameters(calls.link(), parcel)) ? 0 : 1;
             }
-            page = changesAfter(calls, page.stream().mapToLong(Change::place).max().orElseThrow());
+            page = changesAfter(
+                    calls, page.stream().mapToLong(Change::place).max().orElseThrow());
         }
         return refused;
     }
@@ -97,7 +116,9 @@ public record LastWrites(Site survivor, List<Site> others) {
         return calls.call(
                 "SELECT * FROM ${code}.journaled_after(?, ?, ?)",
                 row -> new Change(Parcels.key(row), row.getLong(2)),
-                calls.link(), place, PLACES_AT_ONCE);
+                calls.link(),
+                place,
+                PLACES_AT_ONCE);
     }
 
     private Scope scope() {

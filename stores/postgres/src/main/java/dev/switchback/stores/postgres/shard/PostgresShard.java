@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.shard;
 
-import java.util.function.Consumer;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Authority;
@@ -17,6 +16,7 @@ import dev.switchback.stores.postgres.model.Skips;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param ending of its routed writes
  * @param catchUp gives it what it lacks of a move that has just ended, where that can be done
  */
-public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending, Consumer<DatasetOrders> catchUp) implements Shard {
+public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending, Consumer<DatasetOrders> catchUp)
+        implements Shard {
     private static final int VERSIONS_AT_ONCE = 2_000;
 
     public PostgresShard(Site site) {

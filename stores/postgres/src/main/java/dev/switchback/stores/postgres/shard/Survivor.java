@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.shard;
 
-import java.util.Optional;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the store that a move has ended in, while the other store still has its tables. */
