@@ -138,7 +138,7 @@ record Arbiter(Ends ends, Epoch epoch) {
     private void forEachDifferentMisfit(List<List<String>> misfits, Consumer<List<List<String>>> action) {
         Contents old = ends.old().contents();
         for (Parcel parcel : old.parcels(misfits)) {
-            List<Ranges.Comparison> withItself = old.compare(parcel);
+            List<Contents.Comparison> withItself = old.compare(parcel);
             List<List<String>> whole = keysOf(withItself, itself -> itself.kind() == null);
             if (!whole.isEmpty()) {
                 forEachDifference(ends.next(), whole, action);
@@ -151,9 +151,9 @@ record Arbiter(Ends ends, Epoch epoch) {
     }
 
     private boolean isToldOtherwise(List<String> key) {
-        Ranges old = ends.old().ranges();
-        Parcel kept = ends.next().ranges().pack(List.of(key));
-        Ranges.Comparison versions = old.compare(kept).getFirst();
+        Contents old = ends.old().contents();
+        Parcel kept = ends.next().contents().pack(List.of(key));
+        Contents.Comparison versions = old.compare(kept).getFirst();
         try (var _ = Room.besideTheLastRead()) {
             return versions.theirs().equals(versions.ours())
                     && !ends.old().side().journal().disputes().haveSameRecords(kept, old.pack(List.of(key)));
