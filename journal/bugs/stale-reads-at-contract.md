@@ -25,6 +25,16 @@ that lets every row through. Our own functions already accept such a policy. It 
 Reasoned and not built: a view under the table's name, which no role can `COPY`, but our landings need `ctid` and our checks the table's own catalog rows;
 and the owner's late `REVOKE` again, which binds neither `pg_read_all_data` nor the owner before the drop's first try.
 
+## A reader that was there first
+A link that is not being served, as after a restart, put the shutter up with no lock. A transaction that already holds a table takes no new lock, so it hears of no change
+to the catalog, and at READ COMMITTED its next statement read stale rows.
+
+The shutter still goes up at once. The transactions that then hold the tables are listed in its comment, and the new store serves alone only once they have ended. `status` names them.
+That can prolong the link's outage, which we prefer to a wrong answer. `pg_dump` is not awaited: its snapshot is older than its locks, so it shows one true moment.
+
+Reasoned and not built: ending those sessions, which needs a right that we may lack, and would be a surprise; and opening the link with its mirror again for the wait, which needs
+a further epoch from the controllers and a change of the model. Test: `LongTransactionTest.aReadmitDuringContractLetsNoEarlierReaderReadStaleRows`.
+
 ## Left
 A superuser and a role with `BYPASSRLS` can dump the last rows until the drop (`contract-superuser-copies-stale-rows`). Only another name for the table would stop them.
 So can the owner of a table with a restrictive policy, which would hide rows from us if it were forced.

@@ -80,6 +80,25 @@ class LongTransactionTest {
     }
 
     @Test
+    void aReadmitDuringContractLetsNoEarlierReaderReadStaleRows() throws SQLException {
+        rig.cutOver();
+        try (Connection dump = rig.old.connectApplication()) {
+            dump.setAutoCommit(false);
+            Database.execute(dump, "SET application_name = 'pg_dump'; SELECT FROM boxes");
+            try (Connection report = rig.old.connectApplication()) {
+                report.setAutoCommit(false);
+                Database.execute(report, "SET application_name = 'report'; SELECT FROM boxes");
+                rig.beginContract().awaitWaiting("(application, report)");
+                rig.forgetTheOldRun();
+                rig.readmit().awaitFacts(facts -> facts.admitted());
+                rig.awaitWaiting("(application, report)");
+                rig.awaitFacts(facts -> !facts.move().alone());
+            }
+            rig.awaitFacts(facts -> facts.move().alone());
+        }
+    }
+
+    @Test
     void theOldTablesCannotBeReadOnceTheNewStoreServesAlone() throws SQLException {
         rig.old.alter("GRANT SELECT (note) ON boxes TO PUBLIC");
         rig.amend().cutOver().beginContract().awaitFacts(facts -> facts.move().alone());

@@ -19,6 +19,9 @@ BEGIN
   END IF;
   _changed := (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r);
   EXECUTE ${shutter};
+  IF ${isLocked} THEN
+    COMMENT ON FUNCTION ${move}.shutter() IS '{}';
+  END IF;
   FOR _statement IN
     SELECT format('CREATE STATISTICS %1$s.shutter_%2$s ON (%1$s.shutter()) FROM %3$s', ${moveName}, id::oid, id) FROM (${tables}) t
     UNION
@@ -78,3 +81,20 @@ GRANT EXECUTE ON FUNCTION ${move}.shutter() TO PUBLIC;
 
 -- name: is_open
 SELECT to_regprocedure(${moveName} || '.shutter()') IS NULL AND to_regnamespace(${moveName}) IS NOT NULL
+
+-- name: unaware
+-- The transactions that held a table when the shutter went up, and so may never notice it. Its comment lists them.
+obj_description(to_regprocedure(${moveName} || '.shutter()'), 'pg_proc')::text[]
+
+-- name: note_unaware
+-- Only after the shutter's commit is the list complete. pg_dump sees one earlier moment, so it reads nothing stale.
+BEGIN
+  IF to_regprocedure(${moveName} || '.shutter()') IS NULL OR ${unaware} IS NOT NULL THEN
+    RETURN;
+  END IF;
+  PERFORM FROM ${move}.move FOR UPDATE;
+  EXECUTE format('COMMENT ON FUNCTION %s.shutter() IS %L', ${moveName}, coalesce(${unaware}, ARRAY(
+    SELECT DISTINCT virtualtransaction FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+    WHERE granted AND relation IN (${tables}) AND datname = current_database() AND usesysid IS NOT NULL
+      AND application_name NOT IN ('pg_dump', 'switchback'))));
+END;
