@@ -40,4 +40,22 @@ document without each field in turn, longest first, 16 times at most. Where `doc
 | Refuse strict searches while there is such a misfit | One client's value would stop every search. |
 
 Tests: `IndexCourierTest.aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed`, `FeedTest.aFailingDocumentKeepsTheFieldsThatCanBeMade`, and `WritingTest` for the names.
-Left: a tombstone still stands in if no single field is to blame. A layout from before this release keeps its function, and so its tombstone for a failing query, until it is rebuilt.
+
+## Where no single field was to blame
+That fix still left a tombstone in three cases.
+
+| Case | Fix |
+|---|---|
+| Two fields fail and neither is named, or over 16 fail | The fields are sorted by length, and halving finds the first that the index refuses beside the shorter ones. It goes, and the rest is sent again, down to `{}`. This also covers fields that pass a limit only together. |
+| The query fails before it gives a row, as in its `FROM` or `WHERE` | It is run on a record of nulls, and each value is put back unless the query then fails. If it then gives no row, the record has no document. |
+| The layout is an earlier release's | Salvage has left the layout's own function for `feed_salvage.sql`, which reads the query and its settings from that function. |
+
+A trial must really be indexed, since an analyzer runs only after the version check. Three ways to hide it were weighed, and the last was built.
+
+- Under the record's own id and version: a search could see the document without an innocent field, by which an alias hides it.
+- The same with the tombstone's field added: the record's earlier document would vanish for a moment, against P3.
+- Under one id of our own, with that field and no version, followed in the same bulk by a plain tombstone.
+
+Making the earlier layouts' functions again was dropped on paper: they may call another loader than today's, and their documents would change.
+
+Tests: two more rows of `IndexCourierTest`'s, one of which used to expect the tombstone; `WritingTest.aDocumentThatTheAnalyzerFailsOnIsRejectedAlone`; `FeedTest.aQueryThatFailsBeforeItGivesARowIsRunWithoutTheValuesAtFault`.

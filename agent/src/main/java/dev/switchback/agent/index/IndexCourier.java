@@ -229,11 +229,12 @@ public final class IndexCourier {
     }
 
     /** Empty for a tombstone, whose key can be no id, and so has no document to hide. */
-    private static Optional<Feed.Entry> shortened(
+    private Optional<Feed.Entry> shortened(
             Feed.Entry entry, SearchStore.Refusal.Rejected rejection, Map<Feed.Stamp, Shortening> shortenings) {
         return Optional.ofNullable(entry.source()).map(source -> {
             Shortening shortening = shortenings.computeIfAbsent(
-                    new Feed.Stamp(entry.key(), entry.version()), _ -> new Shortening(source, rejection.reason()));
+                    new Feed.Stamp(entry.key(), entry.version()),
+                    _ -> new Shortening(source, rejection.reason(), part -> store.accepts(layout, entry.door(), part)));
             return new Feed.Entry(
                     entry.key(),
                     entry.version(),

@@ -2,11 +2,13 @@ package dev.switchback.agent.index;
 
 import dev.switchback.protocol.Json;
 import java.io.StringWriter;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -15,20 +17,22 @@ import tools.jackson.core.JsonToken;
 
 /**
  * Leaves out of a rejected document what the index cannot hold, so that searches find its record by the rest. A field goes only
- * if the index names it, or takes the document without it: an alias may hide a document by any other.
+ * if the index names it, or takes the shorter fields and refuses them with it: an alias may hide a document by any other.
  */
 final class Shortening {
-    /** Each is a call to the index, for which other writers wait. */
-    private static final int MOST_TRIES = 16;
+    /** Each is a call to the index, for which other writers wait, and one value may hold any number of inner fields. */
+    private static final int MOST_NAMED = 16;
 
     private final String reason;
+    private final Predicate<String> accepted;
     private String document;
-    private @Nullable Deque<String> suspects;
     private int tries;
 
-    Shortening(String document, String reason) {
+    /** {@code accepted} asks the index whether it would take a document. */
+    Shortening(String document, String reason, Predicate<String> accepted) {
         this.document = document;
         this.reason = reason;
+        this.accepted = accepted;
     }
 
     /** Why the whole document was rejected. */
@@ -40,7 +44,7 @@ final class Shortening {
     @Nullable
     String after(@Nullable String field) {
         try {
-            return ++tries > MOST_TRIES ? null : next(field);
+            return next(++tries > MOST_NAMED ? null : field);
         } catch (JacksonException _) {
             return null;
         }
@@ -49,17 +53,33 @@ final class Shortening {
     private @Nullable String next(@Nullable String field) {
         // A mapping may have fields within one that the document has, such as title.keyword.
         for (String path = field; path != null; path = parentOf(path)) {
-            String shorter = without(path);
+            String shorter = without(Set.of(path));
             if (shorter != null) {
                 document = shorter;
-                suspects = null;
                 return shorter;
             }
         }
-        if (suspects == null) {
-            suspects = longestFirst();
+        List<String> fields = shortestFirst();
+        if (fields.isEmpty()) {
+            return null;
         }
-        return suspects.isEmpty() ? null : without(suspects.removeFirst());
+        document = Objects.requireNonNull(without(Set.of(firstRefused(fields))));
+        return document;
+    }
+
+    /** By halving. The fault may lie in several fields together, as when they pass a limit. */
+    private String firstRefused(List<String> fields) {
+        int taken = 0;
+        int refused = fields.size();
+        while (refused - taken > 1) {
+            int tried = (taken + refused) / 2;
+            if (accepted.test(Objects.requireNonNull(without(Set.copyOf(fields.subList(tried, fields.size())))))) {
+                taken = tried;
+            } else {
+                refused = tried;
+            }
+        }
+        return fields.get(taken);
     }
 
     private static @Nullable String parentOf(String path) {
@@ -67,7 +87,7 @@ final class Shortening {
         return dot < 0 ? null : path.substring(0, dot);
     }
 
-    private Deque<String> longestFirst() {
+    private List<String> shortestFirst() {
         Map<String, Long> lengths = new HashMap<>();
         try (JsonParser parser = Json.MAPPER.createParser(document)) {
             parser.nextToken();
@@ -78,26 +98,26 @@ final class Shortening {
                 lengths.put(name, parser.currentLocation().getCharOffset() - start);
             }
         }
-        return new ArrayDeque<>(lengths.keySet().stream()
-                .sorted(Comparator.<String>comparingLong(name -> -lengths.getOrDefault(name, 0L))
+        return lengths.keySet().stream()
+                .sorted(Comparator.<String>comparingLong(name -> lengths.getOrDefault(name, 0L))
                         .thenComparing(Comparator.naturalOrder()))
-                .toList());
+                .toList();
     }
 
     /** Null if the document has no such field. It is streamed, since a tree could take fifty times its size. */
-    private @Nullable String without(String path) {
+    private @Nullable String without(Set<String> paths) {
         StringWriter shorter = new StringWriter();
         boolean found;
         try (JsonParser parser = Json.MAPPER.createParser(document);
                 JsonGenerator copy = Json.MAPPER.createGenerator(shorter)) {
             parser.nextToken();
-            found = copyValue(parser, copy, "", path);
+            found = copyValue(parser, copy, "", paths);
         }
         return found ? shorter.toString() : null;
     }
 
     /** Says whether it has left something out. An array's elements have the array's own path. */
-    private static boolean copyValue(JsonParser parser, JsonGenerator copy, String prefix, String leftOut) {
+    private static boolean copyValue(JsonParser parser, JsonGenerator copy, String prefix, Set<String> leftOut) {
         boolean found = false;
         if (parser.currentToken().isNumeric()) {
             copy.writeNumber(parser.getString());
@@ -112,7 +132,7 @@ final class Shortening {
                 }
                 String name = parser.currentName();
                 parser.nextToken();
-                if (leftOut.equals(prefix + name)) {
+                if (leftOut.contains(prefix + name)) {
                     parser.skipChildren();
                     found = true;
                 } else {

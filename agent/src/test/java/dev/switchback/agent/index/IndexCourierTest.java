@@ -140,19 +140,22 @@ class IndexCourierTest {
             size.raw  | {"title":"a","size":"BAD"}                          | {"title":"a"}
             pay.gross | {"pay":[{"gross":"BAD","net":1},{"net":2}],"n":[1]} | {"pay":[{"net":1},{"net":2}],"n":[1]}
             none      | {"title":"the longest of them","size":"BAD"}        | {"title":"the longest of them"}
-            none      | {"title":"BAD","size":"BAD","hidden":true}          | none
+            none      | {"title":"BAD","size":"BAD","hidden":true}          | {"hidden":true}
+            none      | {"title":"BAD"}                                     | {}
             """)
     void aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed(String named, String document, String kept) {
         List<Object> misfits = new ArrayList<>();
         List<String> landed = new ArrayList<>();
-        SearchStore picky = fake(SearchStore.class, Map.of("write", values -> {
-            String source = ((SearchStore.Document) ((List<?>) values[2]).getFirst()).source();
-            if (source != null && source.contains("BAD")) {
-                return Map.of(0, new SearchStore.Refusal.Rejected("it is bad", named));
-            }
-            landed.add(source);
-            return Map.of();
-        }));
+        SearchStore picky = fake(
+                SearchStore.class,
+                Map.of("accepts", values -> !((String) values[2]).contains("BAD"), "write", values -> {
+                    String source = ((SearchStore.Document) ((List<?>) values[2]).getFirst()).source();
+                    if (source != null && source.contains("BAD")) {
+                        return Map.of(0, new SearchStore.Refusal.Rejected("it is bad", named));
+                    }
+                    landed.add(source);
+                    return Map.of();
+                }));
         Feed feed = fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1])));
 
         IndexOutageTest.index(feed, picky, LAYOUT)

@@ -170,6 +170,9 @@ public interface SearchStore {
     /** Durable when it returns. The refusals are by position. */
     Map<Integer, Refusal> write(IndexLayout layout, long door, List<Document> documents);
 
+    /** Whether {@link #write} would take a document that has at least one field. No search shows the trial. */
+    boolean accepts(IndexLayout layout, long door, String source);
+
     Doors doors(IndexLayout layout);
 
     /** A {@code part} of each that it holds now, refreshed or not, by id. Only a few are in memory at once. */

@@ -92,7 +92,13 @@ final class Bulk {
         if (source.length() > LARGEST_DOCUMENT_CHARS) {
             return "the document is longer than " + LARGEST_DOCUMENT_CHARS + " characters";
         }
-        return Tombstones.areImitatedBy(source) ? "the field " + Tombstones.FIELD + " is Switchback's own" : null;
+        return !isTrial(document) && Tombstones.areImitatedBy(source)
+                ? "the field " + Tombstones.FIELD + " is Switchback's own"
+                : null;
+    }
+
+    private static boolean isTrial(Document document) {
+        return document.id().equals(Witnesses.TRIAL);
     }
 
     private void send(Node node, List<Integer> positions) {
@@ -120,7 +126,11 @@ final class Bulk {
     private static byte[] action(Document document) {
         StringBuilder line = new StringBuilder(128).append("{\"index\":{\"_id\":\"");
         JsonStringEncoder.getInstance().quoteAsString(document.id(), line);
-        line.append("\",\"version\":").append(document.version()).append(",\"version_type\":\"external_gte\"}}\n");
+        // A trial has no version, since a conflict would hide its outcome.
+        if (!isTrial(document)) {
+            line.append("\",\"version\":").append(document.version()).append(",\"version_type\":\"external_gte");
+        }
+        line.append("\"}}\n");
         return line.toString().getBytes(StandardCharsets.UTF_8);
     }
 

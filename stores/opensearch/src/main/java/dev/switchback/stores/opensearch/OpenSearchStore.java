@@ -102,6 +102,14 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public boolean accepts(IndexLayout layout, long door, String source) {
+        // An analyzer runs only on a document that really goes in.
+        Document hidden = new Document(Witnesses.TRIAL, 0, Tombstones.hiding(source));
+        return write(layout, door, List.of(hidden, new Document(Witnesses.TRIAL, 0, null)))
+                .isEmpty();
+    }
+
+    @Override
     public Doors doors(IndexLayout layout) {
         return new AliasDoors(cluster, indexes, witnesses, layout);
     }

@@ -12,6 +12,11 @@ final class Tombstones {
 
     private Tombstones() {}
 
+    /** A document with these fields, which searches take for a tombstone. */
+    static String hiding(String source) {
+        return "{\"" + FIELD + "\":true," + source.substring(source.indexOf('{') + 1);
+    }
+
     static ObjectNode query() {
         ObjectNode query = Reply.JSON.createObjectNode();
         query.putObject("term").put(FIELD, true);

@@ -22,6 +22,9 @@ final class Witnesses {
     /** PostgreSQL's text cannot hold this character, so no record has such a key. */
     private static final String PREFIX = "\0switchback-witness-";
 
+    /** The id under which documents are tried. Like a witness it is no record's, and scans pass over it. */
+    static final String TRIAL = PREFIX + "trial";
+
     /** Each step is drawn at random, so that a late write of an abandoned witness is not the one that was kept. */
     private static final long LONGEST_STEP = 1 << 20;
 

@@ -151,6 +151,16 @@ class WritingTest extends OnAServer {
         assertThat(store.write(layout, Doors.FIRST, List.of(document("plain", 1, "{'title':'plain'}"), odd)))
                 .containsOnlyKeys(1);
         assertThat(store.read(layout, List.of("plain", "odd"))).containsOnlyKeys("plain");
+
+        assertThat(store.accepts(layout, Doors.FIRST, odd.source())).isFalse();
+        assertThat(store.accepts(layout, Doors.FIRST, json("{'switchback_deleted':false}")))
+                .isFalse();
+        assertThat(store.accepts(layout, Doors.FIRST, json("{'title':'tried'}")))
+                .isTrue();
+        assertThat(store.read(layout, List.of(Witnesses.TRIAL))
+                        .get(Witnesses.TRIAL)
+                        .source())
+                .isNull();
     }
 
     @Test

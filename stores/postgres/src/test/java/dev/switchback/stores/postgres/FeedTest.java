@@ -199,6 +199,19 @@ class FeedTest {
     }
 
     @Test
+    void aQueryThatFailsBeforeItGivesARowIsRunWithoutTheValuesAtFault() throws SQLException {
+        rig.database.write("UPDATE orders SET note = '1'");
+        Indexed.attach(
+                feed,
+                1,
+                "SELECT id, n FROM record LEFT JOIN generate_series(1, note::int) n ON true WHERE id <> 4",
+                LAYOUT);
+        rig.database.write("UPDATE orders SET note = 'one' WHERE id IN (3, 4)");
+
+        assertThat(feed.take(LAYOUT, 10)).extracting(Feed.Entry::source).containsExactly("{\"id\":3,\"n\":null}", null);
+    }
+
+    @Test
     void aMisfitThatIsNotedAfterItsRecordHasBeenDeletedAndCollectedBlocksNothing() throws SQLException {
         attach(1);
         rig.database.write("UPDATE orders SET note = note WHERE id = 3");

@@ -202,10 +202,6 @@ public record FeedInstaller(Site site) {
                 .with(
                         "systemClasses",
                         Sql.list(Errors.SYSTEM_CLASSES.stream().sorted().toList(), Sql::literal))
-                .with(
-                        "documentFields",
-                        Sql.textArray(Table.names(probe(session, plan).columns())))
-                .with("queryText", Sql.literal("\n" + plan.document() + "\n"))
                 .with("keysAsked", scope.render("index/feed#keys_asked"))
                 .render("index/feed#documents"));
     }

@@ -53,6 +53,11 @@ public final class FeedFormat {
         if (!session.isTrue(names.scope().render("index/feed_batches#are_there"))) {
             Scope scope = Keys.installed(session, names, site.slicing()).scope();
             session.execute(scope.with("pinned", Blueprint.PINNED)
+                    .with(
+                            "salvage",
+                            scope.with("pinned", Blueprint.PINNED)
+                                    .with("queryOfP", scope.render("codegen/reach#query_of_p"))
+                                    .render("index/feed_salvage#functions"))
                     .with("batchBytes", Parcels.BYTES)
                     .with("waiting", scope.render("index/feed_writes#waiting"))
                     .render("index/feed_batches#add_if_missing"));

@@ -142,9 +142,6 @@ DECLARE
   _entries ${feed}.entry[];
   _half integer;
   _context text;
-  _field name;
-  _member text;
-  _members text;
 BEGIN
   -- Gathered first, because rows that have been returned stay returned when a later one fails.
   _entries := ARRAY(
@@ -167,20 +164,7 @@ EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF _half = 0 THEN
     -- A query that fails with no record too is the layout's outage, and no record's fault.
     PERFORM FROM ${feed}.documents_${layout}('{}', NULL, NULL, 0);
-    -- Searches still find it by the fields that can be made. The server leaves out the work for the others.
-    FOREACH _field IN ARRAY ${documentFields} LOOP
-      BEGIN
-        EXECUTE format('WITH record AS (SELECT ($1).*) SELECT coalesce(to_json(_d.%I)::text, ''null'') FROM (%s) _d',
-                       _field, ${queryText})
-        INTO _member USING (${code}.load_shown(${code}.keys_of(_parts)))[1];
-        _members := concat_ws(',', _members, to_json(_field) || ':' || _member);
-      EXCEPTION WHEN OTHERS OR assert_failure THEN
-        IF left(SQLSTATE, 2) IN ('40', '53', '55', '58') THEN
-          RAISE;
-        END IF;
-      END;
-    END LOOP;
-    RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), '{' || nullif(_members, '') || '}',
+    RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL::text,
                         'the document query failed: ' || ${reasonOfError}
       FROM unnest(${code}.keys_of(_parts)) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
   ELSE

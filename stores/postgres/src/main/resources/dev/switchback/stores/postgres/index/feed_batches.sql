@@ -1,11 +1,13 @@
 -- Documents come in batches that are bounded in bytes, so that an agent has room for them.
 
 -- name: add_if_missing
--- An earlier release calls none of these, so they need no format of their own.
+-- An earlier release calls these alike, or not at all, so they need no format of their own.
 DO $adding$
 BEGIN
 PERFORM set_config('lock_timeout', '2s', true);
 PERFORM FROM ${feed}.format FOR UPDATE;
+
+${salvage}
 
 -- The documents of the first of these keys. Each row says how many keys have been passed, how many were asked for, and the bytes so far.
 -- A _size of -1 takes the keys as they are spelled. The records are measured first, since the server must hold them too.
@@ -34,6 +36,9 @@ BEGIN
     passed := passed + _step;
     FOR entry IN EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, $2)', ${feedName}, _layout)
                  USING _parts[(passed - _step) * ${keyWidth} + 1:passed * ${keyWidth}], _size LOOP
+      IF entry.failure IS NOT NULL AND entry.source IS NULL THEN
+        entry.source := ${feed}.salvage(_layout, entry.key);
+      END IF;
       IF getdatabaseencoding() <> 'UTF8' THEN
         BEGIN
           PERFORM convert_to(entry.source, 'UTF8');
@@ -71,7 +76,7 @@ END $batches$;
 END $adding$
 
 -- name: are_there
-SELECT to_regproc(${feedName} || '.batch_of_outbox') IS NOT NULL
+SELECT to_regproc(${feedName} || '.salvage') IS NOT NULL
 
 -- name: read
 -- In one statement, so that no document is older than its door.
