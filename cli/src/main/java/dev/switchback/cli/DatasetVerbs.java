@@ -5,6 +5,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.spec.TableSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class DatasetVerbs {
             DatasetFile read = DatasetFile.read(file);
 
             dataset = read.dataset().name();
-            hasFurtherTables = read.dataset().tables().size() > 1;
+            hasFurtherTables = read.dataset().tables().getLast().source() == TableSpec.Source.ARRAY;
             return new Command.Adopt(read.dataset(), toSend(read.store()));
         }
 

@@ -129,8 +129,10 @@ record DoctorApi(NodeServer server, NodeConfig config, Path dataDir, Quorum quor
     }
 
     private static void add(Map<String, List<String>> tables, String store, List<TableSpec> more) {
-        more.forEach(
-                table -> tables.computeIfAbsent(store, _ -> new ArrayList<>()).add(table.name()));
+        more.stream()
+                .filter(table -> !table.standsForMany())
+                .forEach(table ->
+                        tables.computeIfAbsent(store, _ -> new ArrayList<>()).add(table.name()));
     }
 
     private List<Finding> ask(Agent agent, Checkup.OfStores stores) {

@@ -148,15 +148,27 @@ final class Datasets {
                             Stream.ofNullable(other.ending()).map(Ending::dropped))
                     .filter(layout -> layout.store().equals(store))
                     .flatMap(layout -> layout.tables().stream())
-                    .filter(table -> names.contains(identity(table)))
+                    .filter(table -> names.contains(identity(table))
+                            || wanted.stream().anyMatch(each -> takesIn(each, table) || takesIn(table, each)))
                     .findFirst();
             if (taken.isPresent()) {
                 throw ProblemException.refused(
                         "table_taken",
-                        "table " + taken.get().name() + " belongs to dataset " + other.name(),
+                        (taken.get().equals(TableSpec.EVERY_TABLE)
+                                        ? "every table"
+                                        : "table " + taken.get().name()) + " belongs to dataset " + other.name(),
                         "leave it out, or release that dataset");
             }
         }
+    }
+
+    private static boolean takesIn(TableSpec many, TableSpec table) {
+        if (!many.standsForMany()) {
+            return false;
+        }
+        String name = identity(table);
+        return many.equals(TableSpec.EVERY_TABLE)
+                || identity(many).equals(name.substring(0, name.indexOf('.') + 1) + "*");
     }
 
     private static Outcome adoptAgain(Dataset existing, DatasetSpec spec) {

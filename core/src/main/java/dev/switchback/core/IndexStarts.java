@@ -108,6 +108,7 @@ final class IndexStarts {
 
     private static Outcome.InspectIndex question(State state, IndexPlan plan) {
         Dataset dataset = Datasets.active(state, plan.dataset());
+        Groups.refuse(dataset, "has no records for an index to hold");
         if (dataset.moving() || dataset.ending() != null) {
             String move = dataset.ending() == null
                     ? dataset.running().name()

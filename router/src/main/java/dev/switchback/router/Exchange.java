@@ -42,6 +42,7 @@ final class Exchange {
         this.response = request.response();
         this.target = target;
         this.slicing = routes.of(target.dataset()).slicing();
+        slicing.requireRecordApi();
         this.routes = routes;
         this.forwarder = forwarder;
         this.share = share;

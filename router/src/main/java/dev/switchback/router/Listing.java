@@ -44,6 +44,7 @@ final class Listing {
         int wanted = Math.min(limit - records.size() + 1, Limits.PAGE_RECORDS);
         Forwarder.ShardCall call =
                 new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Forwarder.Safety.READ, current -> {
+                    current.slicing().requireRecordApi();
                     from.requireNumbering(current);
                     shards = current.slicing().routedShards();
                     List<Route> routes = current.shards().get(from.shard()).routes();

@@ -26,7 +26,7 @@ public record DatasetFile(DatasetSpec dataset, @Nullable StoreDefinition store) 
         if (document.has("migration")) {
             throw document.error("this is a plan, not a dataset; give it to 'switchback plan' or 'switchback start'");
         }
-        Fields file = document.fields("dataset", "store", "tables", "placement");
+        Fields file = document.fields("dataset", "store", "tables", "group", "placement");
         YamlValue store = file.required("store");
         StoreDefinition definition = StoreDefinition.in(store);
         return new DatasetFile(
@@ -40,8 +40,22 @@ public record DatasetFile(DatasetSpec dataset, @Nullable StoreDefinition store) 
         return new DatasetSpec(
                 file.required("dataset").name(Naming.PLAIN, "a dataset"),
                 store,
-                tables(file.required("tables")),
+                file.has("group") ? group(file) : tables(file.required("tables")),
                 file.optional("placement").map(DatasetFile::placement).orElse(null));
+    }
+
+    private static List<TableSpec> group(Fields file) {
+        YamlValue group = file.required("group");
+        if (file.has("tables") || file.has("placement")) {
+            throw group.error("a group takes the place of 'tables', and has no 'placement'");
+        }
+        List<String> names = group.names();
+        if (names.isEmpty()) {
+            throw group.error("needs the word all, or a list of tables");
+        }
+        return names.size() == 1 && names.getFirst().equalsIgnoreCase("all")
+                ? List.of(TableSpec.EVERY_TABLE)
+                : names.stream().map(TableSpec::inGroup).toList();
     }
 
     private static List<TableSpec> tables(YamlValue mapping) {

@@ -89,7 +89,7 @@ class DatasetFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             store: main | stor: main | :2:1: unknown field 'stor'; did you mean 'store'?
-            store: main | colour: main | :2:1: unknown field 'colour'; expected one of: dataset, store, tables, placement
+            store: main | colour: main | :2:1: unknown field 'colour'; expected one of: dataset, store, tables, group, placement
             store: main | Dataset: again | :2:1: 'dataset' is given twice
             store: main | # none | :1:1: the field 'store' is missing
             store: main | store: [main] | :2:8: store: expected a single value, found a list

@@ -32,6 +32,11 @@ public record Layout(
         return new Layout(id, "original", dataset.store(), dataset.tables(), null, null, new Epoch(id.value() - 1));
     }
 
+    /** Whether its records are the rows of many tables. */
+    public boolean holdsAGroup() {
+        return !tables.isEmpty() && tables.get(0).source() == TableSpec.Source.GROUP;
+    }
+
     public Layout withId(LayoutId other) {
         return new Layout(other, name, store, tables, record, normalize, firstEpoch);
     }

@@ -30,6 +30,10 @@ public record Slicing(
         @Nullable Slicing target) {
     public static final int BUCKETS = 16;
 
+    /** A transaction may span a group, so all of it is one slice. */
+    public static final Slicing OF_A_GROUP = new Slicing(
+            List.of("table of group", "key of row"), 0, ValueType.OPAQUE, Placement.Rule.HASH, List.of(), 1, null);
+
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     /** The placement column's type, as far as Java must understand it. */
@@ -43,6 +47,14 @@ public record Slicing(
 
     public int bucketsPerShard() {
         return type == ValueType.OPAQUE ? 1 : BUCKETS;
+    }
+
+    /** Fails with a 400 for a group, whose records have no keys that a client could know. */
+    public void requireRecordApi() {
+        if (type == ValueType.OPAQUE && keyColumns.equals(OF_A_GROUP.keyColumns())) {
+            throw new ProblemException(
+                    400, "not_supported", "a group has no record API; connect to a router's SQL port");
+        }
     }
 
     /** The key's placement value in its one spelling. Fails with a 400 if the key cannot be this dataset's. */

@@ -1,6 +1,7 @@
 package dev.switchback.protocol.spec;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,25 @@ public record TableSpec(
         List<String> recordKey,
         Source source,
         @Nullable String rows) {
+    /** A group of all that the database has. */
+    public static final TableSpec EVERY_TABLE = inGroup("*");
+
+    /** Takes a table's name, or {@code schema.*}. */
+    public static TableSpec inGroup(String name) {
+        return new TableSpec(name, List.of(), Source.GROUP, null);
+    }
+
+    /** The schema all of whose tables it stands for. */
+    public Optional<String> wholeSchema() {
+        return source == Source.GROUP && name.endsWith(".*")
+                ? Optional.of(name.substring(0, name.length() - 2))
+                : Optional.empty();
+    }
+
+    public boolean standsForMany() {
+        return equals(EVERY_TABLE) || wholeSchema().isPresent();
+    }
+
     /** Letter case counts only in quotes, as in SQL. */
     public boolean isNamed(String other) {
         return name.contains("\"") ? name.equals(other) : name.equalsIgnoreCase(other);
@@ -26,6 +46,8 @@ public record TableSpec(
         COLUMNS,
         /** One row for each element of the record's array that is named after the table. */
         ARRAY,
-        QUERY
+        QUERY,
+        /** Each row is a record of its own, in a group of tables. */
+        GROUP
     }
 }

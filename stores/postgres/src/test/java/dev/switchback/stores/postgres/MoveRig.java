@@ -35,6 +35,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
@@ -111,13 +112,23 @@ final class MoveRig implements AutoCloseable {
 
     /** The options are those of CREATE DATABASE, for the old shards. */
     MoveRig(List<String> schemas, JsonNode tables, Placement placement, String options) throws SQLException {
+        this(schemas, Fixtures.dataset(tables).tables(), placement, options);
+    }
+
+    /** Adopts these tables as a group, or with none given the whole database. */
+    static MoveRig ofGroup(String schema, String... tables) throws SQLException {
+        List<TableSpec> named = Stream.of(tables).map(TableSpec::inGroup).toList();
+        return new MoveRig(List.of(schema), named.isEmpty() ? List.of(TableSpec.EVERY_TABLE) : named, null, "");
+    }
+
+    private MoveRig(List<String> schemas, List<TableSpec> tables, Placement placement, String options)
+            throws SQLException {
         for (String schema : schemas) {
             oldShards.add(new Database(schema, options));
         }
         old = oldShards.getFirst();
         store = new StoreSpec("main", oldShards.stream().map(Database::url).toList());
-        DatasetSpec dataset = new DatasetSpec(
-                Fixtures.DATASET, store.name(), Fixtures.dataset(tables).tables(), placement);
+        DatasetSpec dataset = new DatasetSpec(Fixtures.DATASET, store.name(), tables, placement);
         slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
         authority = layout.id();

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public record Doomed(String table, @Nullable String column) {
     /** What the plan leaves behind of the old layout. */
     public static List<Doomed> of(Session session, Layout old, Plan plan) {
+        if (old.holdsAGroup()) {
+            return List.of();
+        }
         List<String> oldNames = old.tables().stream().map(TableSpec::name).toList();
         for (String kept : plan.keep()) {
             if (old.tables().stream().noneMatch(table -> table.isNamed(kept))) {

@@ -155,4 +155,10 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
                 .with("tail", tail)
                 .render("codegen/layout#between");
     }
+
+    /** A query for the key in that range that {@code _skip} others precede. */
+    public String afterSkip(String table, List<String> keyColumns) {
+        String columns = Sql.columns("t.", keyColumns);
+        return between(columns, table, keyColumns, "ORDER BY " + columns + " OFFSET _skip LIMIT 1");
+    }
 }

@@ -13,8 +13,14 @@ import java.util.stream.Stream;
  * @param key the columns that hold the record's key
  * @param stored the columns that storing a record writes
  * @param rows a query over {@code record} that gives them
+ * @param sharesKeys it is a group's, and nothing keeps its rows apart
  */
-public record MappedTable(Table table, TableSpec.Source source, List<String> key, List<Column> stored, String rows) {
+public record MappedTable(
+        Table table, TableSpec.Source source, List<String> key, List<Column> stored, String rows, boolean sharesKeys) {
+    public MappedTable(Table table, TableSpec.Source source, List<String> key, List<Column> stored, String rows) {
+        this(table, source, key, stored, rows, false);
+    }
+
     public String name() {
         return table.name();
     }
@@ -36,7 +42,9 @@ public record MappedTable(Table table, TableSpec.Source source, List<String> key
 
     /** Where partitioning keeps the key from being unique, a mapping that copies the record's fields still gives one row. */
     static boolean hasOneRowPerRecord(Table table, TableSpec.Source source, List<String> key) {
-        return table.isUniqueOn(key) || (source == TableSpec.Source.COLUMNS && table.isUniqueInEachPartitionOn(key));
+        return source == TableSpec.Source.GROUP
+                || table.isUniqueOn(key)
+                || (source == TableSpec.Source.COLUMNS && table.isUniqueInEachPartitionOn(key));
     }
 
     public static String asOids(List<MappedTable> tables) {

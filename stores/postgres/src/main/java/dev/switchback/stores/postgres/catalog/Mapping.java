@@ -40,6 +40,11 @@ public record Mapping(
                 .toList();
     }
 
+    /** The tables each of whose rows is a record. */
+    public List<MappedTable> roots() {
+        return layout.holdsAGroup() ? tables : List.of(root);
+    }
+
     public boolean adopted() {
         return layout.record() == null;
     }

@@ -34,6 +34,9 @@ public record Resolver(
 
     /** {@code record} gives the record's fields where they are another layout's; otherwise this layout defines them. */
     public Mapping resolve(Layout layout, @Nullable List<Column> record) {
+        if (layout.holdsAGroup()) {
+            return new Group(layout).resolve(this);
+        }
         UnseenColumns unseen = UnseenColumns.in(session);
         List<Found> found = layout.tables().stream()
                 .map(spec -> find(spec, unseen.columns()))
@@ -78,7 +81,7 @@ public record Resolver(
                         .flatMap(columns -> columns)));
     }
 
-    private Map<String, String> domains(Stream<Column> columns) {
+    Map<String, String> domains(Stream<Column> columns) {
         Object types = columns.map(Column::type).distinct().toArray(String[]::new);
         return session
                 .query(
@@ -174,6 +177,7 @@ public record Resolver(
                                         .filter(Table.names(writable)::contains)
                                         .toList()) + " FROM record";
             case ARRAY -> rowsOfArray(found, writable);
+            case GROUP -> throw new IllegalArgumentException("a group maps nothing");
         };
         List<String> given = Table.names(
                 Probe.overRecord(session, names, "rows of " + found.spec().name(), record, rows)

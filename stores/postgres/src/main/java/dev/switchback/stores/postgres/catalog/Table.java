@@ -6,6 +6,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -102,7 +103,7 @@ public record Table(
     record Partition(String name, boolean leaf) {}
 
     /** A {@code key} is unique, over columns that are never null. */
-    record Index(List<String> columns, boolean key) {}
+    record Index(List<String> columns, boolean key, boolean primary) {}
 
     public record ForeignKey(
             String table,
@@ -124,17 +125,18 @@ public record Table(
     }
 
     public static Optional<Table> find(Session session, String name) {
-        return session
-                .texts(
-                        new Scope()
-                                .with("hidesRows", HIDES_ROWS)
-                                .with("neverNull", NEVER_NULL)
-                                .render("catalog/catalog#table"),
-                        name,
-                        name)
-                .stream()
-                .findFirst()
-                .map(json -> Json.read(json, Table.class));
+        return findAll(session, List.of(name)).stream().findFirst();
+    }
+
+    /** Those that exist, in the order of their names' bytes. */
+    public static List<Table> findAll(Session session, Collection<String> names) {
+        String query = new Scope()
+                .with("hidesRows", HIDES_ROWS)
+                .with("neverNull", NEVER_NULL)
+                .render("catalog/catalog#table");
+        return session.texts(query, (Object) names.toArray(String[]::new)).stream()
+                .map(json -> Json.read(json, Table.class))
+                .toList();
     }
 
     public static Table require(Session session, String name) {

@@ -11,14 +11,9 @@ import java.util.List;
 /** Fills in arrivals.sql, which takes the rows that come with an attached partition to the other layout. */
 public record Arrivals(Blueprint blueprint) {
 
-    String functions(LayoutCode layouts) {
+    String functions(RecordCode records) {
         Scope scope = scope();
-        String table = scope.with(
-                                "recordKeys",
-                                Sql.list(
-                                        blueprint.tables(),
-                                        each -> "(" + Sql.literal(each.name()) + ", " + Sql.textArray(each.key())
-                                                + ")"))
+        String table = scope.with("recordKeys", Sql.list(blueprint.tables(), this::recordKeyOf))
                         .render("codegen/arrivals#table")
                 + "\n" + oldIsAhead(scope);
         if (guarded().isEmpty()) {
@@ -30,12 +25,20 @@ public record Arrivals(Blueprint blueprint) {
                 scope.with("givenIsUnseen", isUnseen(scope, "_partition")).render("codegen/arrivals#functions"),
                 blueprint.move() != null
                         ? scope.render("codegen/arrivals#in_a_move")
-                        : scope.with("everyRow", layouts.everyRow())
+                        : scope.with("everyRow", records.everyRow())
                                 .with(
                                         "partsOfFirst",
                                         Sql.literal(Sql.columns(
                                                 "($1).", blueprint.keys().parts())))
                                 .render("codegen/arrivals#in_one_database"));
+    }
+
+    private String recordKeyOf(MappedTable table) {
+        return "(%s, %s, %s)"
+                .formatted(
+                        Sql.literal(table.name()),
+                        Sql.textArray(table.key()),
+                        Sql.literal(blueprint.partsOfKey(table)));
     }
 
     /** These come before the other triggers, whose replacement makes every partition look new. */

@@ -3,10 +3,12 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -76,6 +78,10 @@ public record Blueprint(
     /** A move's new layout, alone in its database, whose record has the fields and types of the old store's. */
     public static Blueprint transplanted(
             Session session, Keys keys, long generation, Layout layout, Transplant transplant) {
+        if (layout.holdsAGroup()) {
+            Mapping group = new Group(layout).resolve(session, keys.names(), transplant.wholeRows());
+            return new Blueprint(keys, generation, group, transplant.fields(), null, null);
+        }
         Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
                 .resolve(layout, transplant.record());
         Mapping only = own.giving(transplant.record(), own.wholeFields());
@@ -85,9 +91,10 @@ public record Blueprint(
     /** For the next generation of a moving server's functions. */
     public static Blueprint ofMove(Session session, Move move, Keys keys, Installed installed, Layout old) {
         long generation = installed.generation() + 1;
-        return (move.isOld()
+        return (move.isOld() && !old.holdsAGroup()
                         ? single(session, keys, generation, old, installed.fields(), List.of())
-                        : transplanted(session, keys, generation, move.layout(), move.transplant()))
+                        : transplanted(
+                                session, keys, generation, move.isOld() ? old : move.layout(), move.transplant()))
                 .in(move);
     }
 
@@ -109,6 +116,10 @@ public record Blueprint(
 
     public Blueprint in(Move part) {
         return new Blueprint(keys, generation, old, fields, null, part);
+    }
+
+    public boolean isOfAGroup() {
+        return old.layout().holdsAGroup();
     }
 
     /** The other layout, in this database or another. */
@@ -140,6 +151,13 @@ public record Blueprint(
             number += each.name().equals(old.root().name()) ? 0 : 1;
         }
         return number + newTables().stream().map(MappedTable::name).toList().indexOf(table.name());
+    }
+
+    /** A list: the parts of the key of the table's row {@code t}. */
+    String partsOfKey(MappedTable table) {
+        return isOfAGroup()
+                ? Sql.literal(table.name()) + "::text, " + new RowKey(keys.names(), table).value()
+                : Sql.columns("t.", table.key());
     }
 
     /** The tables that only the new layout has. */
@@ -179,9 +197,8 @@ public record Blueprint(
     }
 
     public Scope scope() {
-        MappedTable root = old.root();
         Scope ordinary = new PendingCode(this)
-                .aroundStoring(OwnZone.switching(Errors.addTo(keys.scope())))
+                .aroundStoring(OwnZone.switching(Errors.addTo(withRoot(keys.scope()))))
                 .with("fences", keys.names().state() + ".fences")
                 .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))
                 .with("floor", 0)
@@ -192,14 +209,6 @@ public record Blueprint(
                 .with("generation", generation)
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("newTables", MappedTable.asOids(newTables()))
-                .with("root", pins().table(root))
-                .with("rootTable", root.name())
-                .with("rootName", Sql.literal(root.name()))
-                .with("rootKey", keys.of("t.", root.key()))
-                .with("rootKeyColumns", Sql.columns("t.", root.key()))
-                .with("rootKeyDescending", Sql.list(root.key(), column -> "t." + Sql.identifier(column) + " DESC"))
-                .with("seesAllRows", pins().seesAllRows(old))
-                .with("rootMatches", keys.matches("t.", root.key()) + " AND " + pins().seesAllRows(old))
                 .with("oldName", Sql.literal(old.layout().name()))
                 .with(
                         "newName",
@@ -211,5 +220,21 @@ public record Blueprint(
                         "mirror",
                         migration == null ? 0 : migration.next().layout().id().value());
         return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
+    }
+
+    private Scope withRoot(Scope scope) {
+        MappedTable root = old.root();
+        List<String> key = isOfAGroup() ? keys.slicing().keyColumns() : root.key();
+        String seesAllRows = isOfAGroup() ? "true" : pins().seesAllRows(old);
+        Scope named = scope.with("root", isOfAGroup() ? scope.render("codegen/group#root") : pins().table(root))
+                .with("rootTable", root.name())
+                .with("rootName", Sql.literal(root.name()))
+                .with("rootKey", keys.of("t.", key))
+                .with("rootKeyColumns", Sql.columns("t.", key))
+                .with("rootKeyDescending", Sql.list(key, column -> "t." + Sql.identifier(column) + " DESC"))
+                .with("seesAllRows", seesAllRows)
+                .with("rootMatches", keys.matches("t.", key) + " AND " + seesAllRows);
+        return named.with(
+                "lastKey", named.render(isOfAGroup() ? "codegen/group#last_key" : "codegen/records#last_key"));
     }
 }

@@ -96,7 +96,11 @@ public record Facts(Blueprint blueprint) {
                 "\n",
                 base.render("codegen/clock_words#functions"),
                 reach(session, base),
-                scope.render("codegen/facts#functions"),
+                // A table that joins a group is a change too.
+                scope.with(
+                                "tables",
+                                blueprint.isOfAGroup() ? scope.fill("${code}.group_tables()") : scope.get("tables"))
+                        .render("codegen/facts#functions"),
                 scope.with("ruledTables", ruledTables()).render("shard/changes#views"),
                 scope.with("columns", columns()).render("codegen/facts#seal"));
     }

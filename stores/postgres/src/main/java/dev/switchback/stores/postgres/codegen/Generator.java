@@ -28,42 +28,44 @@ public record Generator(Blueprint blueprint) {
         if (blueprint.move() != null) {
             StoredSchema.ofMove(names).upgrade(session, keys.scope());
         }
-        LayoutCode layouts = new LayoutCode(blueprint);
+        RecordCode records = RecordCode.of(blueprint);
         Asked asked = new Asked(
                 OwnZone.functions(session, names),
                 new Facts(blueprint).functions(session),
-                new FillCode(blueprint).function(session, layouts));
+                records instanceof LayoutCode layouts ? new FillCode(blueprint).function(session, layouts) : "");
         session.execute(
-                "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(layouts, asked)));
+                "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
         new Neighbours(session, names).afterCreatingFunctions(blueprint.old().tableNames());
     }
 
-    private String functions(LayoutCode layouts, Asked asked) {
+    private String functions(RecordCode records, Asked asked) {
         Keys keys = blueprint.keys();
         Scope scope = blueprint.scope();
         Move move = blueprint.move();
-        MoveCode moving = move == null ? null : new MoveCode(blueprint, move, layouts);
+        MoveCode moving = move == null ? null : new MoveCode(blueprint, move, records);
         boolean splitting = blueprint.migration() != null;
         List<String> parts = new ArrayList<>(List.of(
+                new Rewrites(blueprint).functions(),
                 Stamp.FRESH.statements(keys.names()),
                 asked.ownZone(),
-                layouts.form().types(),
+                records.form().types(),
                 blueprint.pins().views(),
+                records instanceof GroupCode group ? group.members() : "",
                 asked.facts(),
                 scope.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
                 moving == null ? scope.render("codegen/fences#in_one_database") : moving.fences(),
                 new GateCode(blueprint).functions(),
-                layouts.functions(),
-                new RoutedCode(blueprint, layouts).functions(),
+                records.functions(),
+                records instanceof LayoutCode layouts ? new RoutedCode(blueprint, layouts).functions() : "",
                 moving == null ? collectingTombstones() : moving.functions()));
-        if (splitting) {
+        if (splitting && records instanceof LayoutCode layouts) {
             parts.add(new MirrorCode(blueprint, layouts).functions());
         }
         parts.addAll(List.of(
                 new Trust(keys.names()).functions(blueprint),
-                new TriggerCode(blueprint).functions(layouts),
+                new TriggerCode(blueprint).functions(records),
                 asked.fill(),
-                new Arrivals(blueprint).functions(layouts),
+                new Arrivals(blueprint).functions(records),
                 new Keyless(blueprint).functions(),
                 new MovedRows(blueprint).functions(),
                 Spellings.functions(blueprint),
@@ -72,7 +74,7 @@ public record Generator(Blueprint blueprint) {
             parts.add(new Bypasses(blueprint).functions());
         }
         parts.add(new LeastEpoch(blueprint).functions());
-        parts.add(new Respellings(blueprint, layouts.form()).function());
+        parts.add(new Respellings(blueprint, records.form()).function());
         return new Rewrites(blueprint).guarding(String.join("\n", parts));
     }
 
@@ -90,6 +92,9 @@ public record Generator(Blueprint blueprint) {
         TriggerCode ofTables = new TriggerCode(blueprint);
         List<String> all = new ArrayList<>(
                 List.of(new Arrivals(blueprint).triggers(), new Keyless(blueprint).triggers(), ofTables.triggers()));
+        if (blueprint.isOfAGroup()) {
+            all.add(new GroupCode(blueprint).onActivation());
+        }
         for (LateCheck check : LateCheck.of(blueprint)) {
             String name = "switchback_late_check_" + check.number();
             all.add(ofTables.afterEachRow(check.table(), name, "INSERT OR UPDATE", check.call()));

@@ -57,10 +57,10 @@ public record Keyless(Blueprint blueprint) {
                         .render(TEMPLATES + "trigger"));
     }
 
-    /** The tables that hold something of which the other layout needs a copy. */
+    /** The tables that hold something of which the other layout needs a copy. Every row of a group has a key. */
     private List<MappedTable> leaving() {
         return blueprint.old().tables().stream()
-                .filter(table -> blueprint.move() != null
+                .filter(table -> (blueprint.move() != null && !blueprint.isOfAGroup())
                         || !blueprint.oldOnlyColumns(table).isEmpty())
                 .toList();
     }

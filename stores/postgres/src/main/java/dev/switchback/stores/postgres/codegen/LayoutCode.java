@@ -12,10 +12,11 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Fills in records.sql and layout.sql: reading a record from a layout, and comparing one with its rows. */
-final class LayoutCode {
+final class LayoutCode implements RecordCode {
     private final Blueprint blueprint;
     private final Keys keys;
     private final Scope scope;
@@ -30,22 +31,25 @@ final class LayoutCode {
         this.form = RecordForm.of(blueprint);
     }
 
-    RecordForm form() {
+    @Override
+    public RecordForm form() {
         return form;
     }
 
-    String functions() {
+    @Override
+    public String functions() {
         Mapping old = blueprint.old();
         MappedTable root = old.root();
         String rootKey = Sql.columns("t.", root.key());
         List<String> parts = new ArrayList<>();
         parts.add(scope.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"));
         parts.add(scope.with("recordDefinition", form.definition())
-                .with(
+                .with("sameWhenNormalized", sameWhenNormalized())
+                .render("codegen/records#functions"));
+        parts.add(scope.with(
                         "rootKeysBetween",
                         keys.between(rootKey, pins.table(root), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
-                .with("sameWhenNormalized", sameWhenNormalized())
-                .render("codegen/records"));
+                .render("codegen/records#of_roots"));
         blueprint
                 .tables()
                 .forEach(table -> parts.add(scope.with("rowType", rowType(table))
@@ -54,7 +58,9 @@ final class LayoutCode {
         parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("codegen/layout#types_hold"));
         parts.add(scope.render("codegen/keys#functions"));
-        parts.add(scope.render("codegen/pass#cut_keys"));
+        parts.add(scope.with("bytes", scope.render("codegen/records#bytes"))
+                .with("sampledKeys", scope.render("codegen/records#sampled_keys"))
+                .render("codegen/pass#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
@@ -147,7 +153,8 @@ final class LayoutCode {
     }
 
     /** Unlike {@code store_old}, it also rewrites a row that holds more than its array can tell. */
-    String storeExactly() {
+    @Override
+    public String storeExactly() {
         return StoreCode.exact(blueprint, this).ofSet("store_exactly");
     }
 
@@ -157,12 +164,58 @@ final class LayoutCode {
                 tables, table -> scopeOf(table).with("wanted", wanted(table)).render("codegen/backfill#insert"));
     }
 
-    /** The arguments of a {@code jsonb_build_object} that holds every row of the record {@code k}. */
-    String everyRow() {
+    @Override
+    public String everyRow() {
         return Sql.list(
                 blueprint.tables(),
                 table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
                         .formatted(Sql.literal(table.name()), inJsonTypes(table), keys.matches("t.", table.key())));
+    }
+
+    @Override
+    public String inserts() {
+        return inserts(blueprint.tables());
+    }
+
+    @Override
+    public String recordsBetween(String select, String tail) {
+        return keys.between(
+                select,
+                "(" + pins.records(blueprint.old()) + ")",
+                keys.slicing().keyColumns(),
+                tail);
+    }
+
+    @Override
+    public String keyAfterSkip() {
+        MappedTable root = blueprint.old().root();
+        return keys.afterSkip(pins.table(root), root.key());
+    }
+
+    @Override
+    public String everyKey() {
+        return Sql.join(
+                "\nUNION ",
+                blueprint.tables(),
+                table -> keys.between(Sql.columns("t.", table.key()), pins.table(table), table.key(), ""));
+    }
+
+    @Override
+    public String driftOfRange(Function<List<String>, String> tailForKey) {
+        return drift(table -> keys.between("t.*", pins.table(table), table.key(), tailForKey.apply(table.key())));
+    }
+
+    @Override
+    public String driftOfKeys() {
+        return drift(this::heldForKeys);
+    }
+
+    private String drift(Function<MappedTable, String> held) {
+        return Sql.lines(
+                blueprint.tables(),
+                table -> new Scope()
+                        .with("difference", exactDifference(table, held.apply(table)))
+                        .render("codegen/mirror#drift_of_table"));
     }
 
     /** The table, with the text of each value that jsonb would not keep. */

@@ -35,10 +35,11 @@ public record LeastEpoch(Blueprint blueprint) {
     }
 
     String functions() {
-        List<String> watched = blueprint.next() == null ? blueprint.tableNames() : List.of();
+        // No client is shown a group's versions.
+        List<String> watched = blueprint.next() == null && !blueprint.isOfAGroup() ? blueprint.tableNames() : List.of();
         Scope base = blueprint.scope();
         Scope scope = base.with("watched", Sql.textArray(watched))
-                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("tables", Sql.textArray(blueprint.isOfAGroup() ? List.of() : blueprint.tableNames()))
                 .with("hasOneLayout", blueprint.next() == null)
                 .with("formsHome", base.render("codegen/forms#home"));
         return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions");

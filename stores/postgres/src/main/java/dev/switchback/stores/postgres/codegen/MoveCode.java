@@ -13,10 +13,9 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
-import java.util.function.Function;
 
 /** Fills in the templates of a move's functions. */
-public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
+public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
     private static final String IN_LINK = " AND link = _link";
 
@@ -99,14 +98,14 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     String functions() {
         return String.join(
                 "\n",
-                layouts.storeExactly(),
+                records.storeExactly(),
                 outbox(),
-                ownParcels(),
+                records instanceof LayoutCode layouts ? ownParcels(layouts) : "",
                 scope().render("move/move_actions#queue"),
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
                 ranges(),
-                scope().render("move/move_warming#functions"));
+                scope().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 
     private String outbox() {
@@ -123,7 +122,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
-                .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
+                .with("driftOfKeys", records.driftOfKeys());
         return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
                         .with("entries", scope.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
@@ -137,10 +136,10 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 + "\n" + scope.render("move/move_landing#functions")
                 + "\n" + scope.render("move/move_held_back#functions")
                 + "\n" + CommitCode.functions(scope)
-                + "\n" + scope.with("everyRow", layouts.everyRow()).render("move/move_partitions#functions");
+                + "\n" + scope.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
     }
 
-    private String ownParcels() {
+    private String ownParcels(LayoutCode layouts) {
         Scope scope = scope();
         boolean exact = layouts.form().exact();
         return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
@@ -157,40 +156,24 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     private String ranges() {
         Keys keys = blueprint.keys();
         Names names = keys.names();
-        MappedTable root = blueprint.old().root();
         List<String> keyFields = keys.slicing().keyColumns();
-        String records = "(" + blueprint.pins().records(blueprint.old()) + ")";
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
         PassCode pass = PassCode.ofLink(scope(), "_link");
         Scope scope = pass.withStatements("true")
-                .with("rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
-                .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
-                .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
+                .with("rootKeyAfterSkip", records.keyAfterSkip())
+                .with("versionKeyAfterSkip", keys.afterSkip(names.state() + ".versions", keys.parts()))
+                .with("recordsBetween", records.recordsBetween(record, inLink(keyFields)))
                 .with("versionsName", Sql.literal(names.state() + ".versions"))
                 .with("hashOfT", hash())
-                .with("hashesBetween", keys.between(hash(), records, keyFields, inLink(keyFields)))
+                .with("hashesBetween", records.recordsBetween(hash(), inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
                 .with("keyOfR", Sql.columns("r.", keyFields))
                 .with("keyOfV", Sql.columns("v.", keys.parts()))
-                .with("inserts", layouts.inserts(blueprint.tables()))
-                .with(
-                        "driftOfRange",
-                        drift(
-                                blueprint.tables(),
-                                table -> keys.between(
-                                        "t.*", blueprint.pins().table(table), table.key(), inLink(table.key()))))
-                .with(
-                        "everyKey",
-                        Sql.join(
-                                "\nUNION ",
-                                blueprint.tables(),
-                                table -> keys.between(
-                                        Sql.columns("t.", table.key()),
-                                        blueprint.pins().table(table),
-                                        table.key(),
-                                        "")))
-                .with("everyRow", layouts.everyRow())
+                .with("inserts", records.inserts())
+                .with("driftOfRange", records.driftOfRange(this::inLink))
+                .with("everyKey", records.everyKey())
+                .with("everyRow", records.everyRow())
                 .with(
                         "differencesBetween",
                         keys.between("t.ctid", names.move() + ".differences", keys.parts(), IN_LINK))
@@ -209,14 +192,15 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */
     static boolean rowsAreRecords(Blueprint blueprint) {
-        return blueprint.old().adopted() && blueprint.tables().size() == 1;
+        return blueprint.isOfAGroup()
+                || (blueprint.old().adopted() && blueprint.tables().size() == 1);
     }
 
     private Scope scope() {
         return blueprint
                 .scope()
-                .with("pinned", layouts.form().pinned(blueprint.scope()))
-                .with("isExact", layouts.form().exact())
+                .with("pinned", records.form().pinned(blueprint.scope()))
+                .with("isExact", records.form().exact())
                 .with("rowsAreRecords", rowsAreRecords(blueprint));
     }
 
@@ -232,23 +216,10 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         return hash;
     }
 
-    private String keyAfterSkip(String table, List<String> key) {
-        String columns = Sql.columns("t.", key);
-        return blueprint.keys().between(columns, table, key, "ORDER BY " + columns + " OFFSET _skip LIMIT 1");
-    }
-
     /** A row with a null key is part of no record, and so of no link. */
     private String inLink(List<String> key) {
         String placement =
                 "t." + Sql.identifier(key.get(blueprint.keys().slicing().column()));
         return "AND (" + Sql.columns("t.", key) + ") IS NOT NULL AND " + move.ownLinkOf(placement) + " = _link";
-    }
-
-    private String drift(List<MappedTable> tables, Function<MappedTable, String> held) {
-        return Sql.lines(
-                tables,
-                table -> new Scope()
-                        .with("difference", layouts.exactDifference(table, held.apply(table)))
-                        .render("codegen/mirror#drift_of_table"));
     }
 }

@@ -62,14 +62,13 @@ public record Pins(Blueprint blueprint) {
                 Stream.of(blueprint.old()), Stream.ofNullable(migration).map(Blueprint.Migration::next));
         return Sql.lines(
                         blueprint.tables(),
-                        table -> blueprint
-                                .scope()
+                        table -> new Scope()
                                 .with("view", table(table))
                                 .with("columns", Sql.columns("", namesOf(table)))
                                 .with("table", table.name())
                                 .render("shard/changes#pin_table"))
                 + Sql.lines(
-                        mappings.toList(),
+                        blueprint.isOfAGroup() ? List.of() : mappings.toList(),
                         mapping -> "CREATE VIEW " + viewOf(mapping) + " WITH (security_invoker) AS "
                                 + RecordForm.of(blueprint).query(mapping) + ";")
                 + blueprint
@@ -118,6 +117,11 @@ public record Pins(Blueprint blueprint) {
                         source,
                         Sql.each(", ", names.size(), i -> "_" + i),
                         table(table));
+    }
+
+    /** The same names, to follow the alias of such rows. */
+    String aliases(MappedTable table) {
+        return !inUse() || table.table().partitioned() ? "" : "(" + Sql.columns("", namesOf(table)) + ")";
     }
 
     /** An expression: the key of a row trigger's OLD or NEW. */

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -121,6 +122,13 @@ public record RecordForm(
     static String rowTypeName(MappedTable table) {
         byte[] name = table.field().getBytes(StandardCharsets.UTF_8);
         return Sql.identifier("rows_" + UUID.nameUUIDFromBytes(name));
+    }
+
+    /** What both stores of a move must agree on. */
+    public static Map<String, String> rowDefinitions(Blueprint blueprint) {
+        return blueprint.isOfAGroup()
+                ? Group.rowDefinitions(blueprint.old())
+                : of(blueprint).rowDefinitions();
     }
 
     /** What both stores must agree on, for each field that holds rows. */
@@ -253,7 +261,7 @@ public record RecordForm(
                 + (domains.containsKey(column.type()) ? "::" + typeOf(column) + " AS " + column.quoted() : "");
     }
 
-    private String carried(Column column) {
+    String carried(Column column) {
         return carried(column, definition(column));
     }
 

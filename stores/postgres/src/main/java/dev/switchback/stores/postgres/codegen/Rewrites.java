@@ -23,24 +23,29 @@ record Rewrites(Blueprint blueprint) {
     private static final Pattern FIRST_STATEMENT = Pattern.compile("^BEGIN\\b", Pattern.MULTILINE);
     private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("--.*|'[^']*'|(\"[^\"]*\")");
 
-    /** The script, after this file's functions, and with the guards in its own. */
+    String functions() {
+        return blueprint
+                .scope()
+                .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
+                .with("rewritten", Sql.literal(Errors.REWRITTEN))
+                .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
+                .render("codegen/rewrites#functions");
+    }
+
+    /** The script, with the guards in its functions. A group's name no table, and ask at each read. */
     String guarding(String script) {
+        if (blueprint.isOfAGroup()) {
+            return script;
+        }
         Map<Mapping, String> queries = Stream.concat(
                         Stream.of(blueprint.old()),
                         Stream.ofNullable(blueprint.migration()).map(Blueprint.Migration::next))
                 .collect(Collectors.toMap(mapping -> mapping, blueprint.pins()::records));
-        return blueprint
-                        .scope()
-                        .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
-                        .with("rewritten", Sql.literal(Errors.REWRITTEN))
-                        .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
-                        .render("codegen/rewrites#functions")
-                + "\n"
-                + FUNCTION.matcher(script)
-                        .replaceAll(function -> Matcher.quoteReplacement(
-                                STABLE.matcher(function.group(1)).find()
-                                        ? guarded(function.group(), readBy(function.group(2), queries))
-                                        : function.group()));
+        return FUNCTION.matcher(script)
+                .replaceAll(function -> Matcher.quoteReplacement(
+                        STABLE.matcher(function.group(1)).find()
+                                ? guarded(function.group(), readBy(function.group(2), queries))
+                                : function.group()));
     }
 
     private String guarded(String function, List<MappedTable> read) {

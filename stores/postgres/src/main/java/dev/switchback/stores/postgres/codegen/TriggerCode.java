@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class TriggerCode {
     static final String STATEMENT = "FOR EACH STATEMENT";
     static final String ROW = "FOR EACH ROW";
-    private static final String ANY_WRITE = "BEFORE INSERT OR UPDATE OR DELETE";
+    static final String ANY_WRITE = "BEFORE INSERT OR UPDATE OR DELETE";
 
     private final Blueprint blueprint;
     private final Blueprint.@Nullable Migration migration;
@@ -28,20 +28,32 @@ public final class TriggerCode {
         this.trust = new Trust(blueprint.keys().names());
     }
 
-    String functions(LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(
-                List.of(scope.render("catalog/subscriptions#functions"), scope.render("codegen/written#next_batch")));
+    String functions(RecordCode records) {
+        List<String> parts = new ArrayList<>(List.of(scope.render("catalog/subscriptions#functions")));
+        if (blueprint.move() == null) {
+            parts.add(scope.render("codegen/unfenced#table"));
+            parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
+                    .render("codegen/unfenced#outside_a_move"));
+        }
+        parts.add(
+                switch (records) {
+                    case LayoutCode layouts -> ofEachTable(layouts);
+                    case GroupCode group -> group.capturing();
+                });
+        if (blueprint.next() != null) {
+            parts.add(scope.render("codegen/triggers#refuse_truncate"));
+        }
+        return String.join("\n", parts);
+    }
+
+    private String ofEachTable(LayoutCode layouts) {
+        List<String> parts = new ArrayList<>(List.of(scope.render("codegen/written#next_batch")));
         parts.add(scope.with(
                         "rootKeyNames", Sql.textArray(blueprint.old().root().key()))
                 .with(
                         "matches",
                         blueprint.keys().matches("t.", blueprint.old().root().key()))
                 .render("codegen/written#lock_roots_first"));
-        if (blueprint.move() == null) {
-            parts.add(scope.render("codegen/unfenced#table"));
-            parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
-                    .render("codegen/unfenced#outside_a_move"));
-        }
         if (sole.applies()) {
             parts.add(sole.functions());
         }
@@ -56,9 +68,6 @@ public final class TriggerCode {
                 parts.add(release(layouts, table));
             }
         }
-        if (blueprint.next() != null) {
-            parts.add(scope.render("codegen/triggers#refuse_truncate"));
-        }
         if (migration != null) {
             parts.add(scope.render("codegen/triggers#guards"));
         }
@@ -71,7 +80,7 @@ public final class TriggerCode {
             all.add(afterWrites(table));
             if (blueprint.next() != null) {
                 all.add(noTruncate(table));
-            } else if (!table.equals(blueprint.old().root())) {
+            } else if (!blueprint.isOfAGroup() && !table.equals(blueprint.old().root())) {
                 all.add(trigger(table, "switchback_truncate", "AFTER TRUNCATE", STATEMENT, "true", "truncated()"));
             }
             if (migration != null) {
@@ -125,17 +134,28 @@ public final class TriggerCode {
     }
 
     private String afterWrites(MappedTable table) {
-        String general = WrittenCode.name(blueprint, table, false);
-        String ofRow = WrittenCode.name(blueprint, table, true);
-        MovedRows moved = new MovedRows(blueprint);
-        return Sql.join(
+        String ofRow = blueprint.isOfAGroup() ? "row_written" : WrittenCode.name(blueprint, table, true);
+        // A partition's copy of a trigger has an argument of its own.
+        String arguments =
+                blueprint.isOfAGroup() && !table.table().partitioned() ? "(" + Sql.literal(table.name()) + ")" : "()";
+        String direct = Sql.join(
                         "",
                         List.of(Event.values()),
-                        event -> afterStatement(
-                                table, "switchback_", event, sole.applies() ? sole.functionOf(table, event) : general))
-                + byRow(table, ofRow + "()")
-                + moved.following(table)
-                + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
+                        event -> afterStatement(table, "switchback_", event, functionOf(table, event) + arguments))
+                + byRow(table, ofRow + arguments);
+        MovedRows moved = new MovedRows(blueprint);
+        return !table.table().partitioned()
+                ? direct
+                : direct
+                        + moved.following(table)
+                        + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
+    }
+
+    private String functionOf(MappedTable table, Event event) {
+        if (blueprint.isOfAGroup()) {
+            return "written";
+        }
+        return sole.applies() ? sole.functionOf(table, event) : WrittenCode.name(blueprint, table, false);
     }
 
     /** Their names sort after those of {@link #afterWrites}. */
@@ -145,7 +165,7 @@ public final class TriggerCode {
         return Sql.join(
                         "",
                         List.of(Event.values()),
-                        event -> afterStatement(table, prefix, event, bypasses.vetting(table, event, false)))
+                        event -> afterStatement(table, prefix, event, bypasses.vetting(table, event, false) + "()"))
                 + Sql.join(
                         "",
                         MovedRows.EVENTS,
@@ -153,14 +173,16 @@ public final class TriggerCode {
                                 .byRow(table, prefix, event, bypasses.vetting(table, event, true)));
     }
 
-    private String afterStatement(MappedTable table, String prefix, Event event, String function) {
+    private String afterStatement(MappedTable table, String prefix, Event event, String call) {
         return trigger(
                 table,
                 prefix + event.word(),
                 "AFTER " + event,
                 event.referencing() + " " + STATEMENT,
-                trust.notStoring(),
-                function + "()");
+                blueprint.isOfAGroup() && blueprint.move() == null
+                        ? scope.fill("${code}.notes_writes()")
+                        : trust.notStoring(),
+                call);
     }
 
     /** For the writes that fire none of the table's statement triggers. */

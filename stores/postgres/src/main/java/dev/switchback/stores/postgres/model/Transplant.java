@@ -5,10 +5,12 @@ import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param atContract run on each new shard as it leaves the move
  * @param guardOld run on each old shard, with its tables locked, before mirroring starts
  * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
- * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}
+ * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}.
+ *     For a group they are its tables.
  * @param definitions those of the old store from which all this was made
  * @param leastEpoch no version is shown with an earlier one, since a table was rewritten; 0 in a design that gives none
  * @param demands null in an earlier release's design
@@ -50,6 +53,9 @@ public record Transplant(
         @Nullable Demands demands) {
 
     public static final int FORMAT = 2;
+
+    /** A group's design may take megabytes, and is asked for at every turn. An entry lasts as long as its orders do. */
+    private static final Map<String, Transplant> READ = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Format 1 has no {@code wholeRows} and no {@code definitions}. */
     public Transplant {
@@ -93,6 +99,10 @@ public record Transplant(
             @Nullable Long start) {}
 
     public static Transplant of(String structures) {
+        return READ.computeIfAbsent(structures, Transplant::read);
+    }
+
+    private static Transplant read(String structures) {
         Installed.requireFormat(
                 "the move's design",
                 Json.MAPPER.readTree(structures).path("format").asInt(0),

@@ -85,8 +85,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         if (Objects.requireNonNull(orders.migration()).stage() != MigrationOrders.Stage.MIRRORING) {
             return;
         }
-        List<String> names =
-                orders.layout().tables().stream().map(TableSpec::name).toList();
+        List<String> names = orders.layout().holdsAGroup()
+                ? List.copyOf(move.transplant().wholeRows().keySet())
+                : orders.layout().tables().stream().map(TableSpec::name).toList();
         Scope scope = site.names().scope();
         String hasRows;
         try (Session session = site.server().brief()) {
@@ -142,6 +143,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         if (!installed.layout().equals(old.id()) || installed.expansion() != null) {
             throw Installer.restoredFromBefore(installed, old);
         }
+        if (old.holdsAGroup()) {
+            new RowIndexes(site, move).build();
+        }
         CodeSwap code = new CodeSwap(site.names());
         // A constraint trigger gets its guard by being dropped, which waits for readers too.
         LockMode mode = move.transplant().guardOld().contains("DROP TRIGGER") ? LockMode.EVERYONE : LockMode.WRITERS;
@@ -150,8 +154,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
                     || (move.amendment() == null
-                            && !RecordForm.of(blueprint)
-                                    .rowDefinitions()
+                            && !RecordForm.rowDefinitions(blueprint)
                                     .equals(move.transplant().wholeRows()))) {
                 throw ProblemException.refused(
                         "schema_changed",

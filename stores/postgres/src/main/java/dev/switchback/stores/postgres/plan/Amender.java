@@ -47,6 +47,12 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     private static final String TAKEN_BACK = "the stores had an amendment that the controllers' backup lacked";
 
     public Inspection.Amended inspect() {
+        if (request.old().holdsAGroup()) {
+            throw ProblemException.refused(
+                    "cannot_amend",
+                    "a group's move cannot be amended",
+                    "undo the change, or run rollback --all and start again");
+        }
         return lostAmendment()
                 .map(lost -> new Amender(inspector, request.after(lost)).workOut(List.of(TAKEN_BACK)))
                 .orElseGet(() -> workOut(List.of()));

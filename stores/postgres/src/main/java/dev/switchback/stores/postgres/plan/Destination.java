@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Preparing;
@@ -38,6 +39,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the new layout on one new shard and tries it on a sample, in a transaction that is rolled back.
@@ -51,12 +53,13 @@ record Destination(
      * What the shard needs, and how the sample fared.
      *
      * @param missing the objects that {@code create} carries over
+     * @param blueprint of the sample; a group's tables move as they are, and have none
      */
     record Outcome(
             List<String> missing,
             String create,
             String atContract,
-            Blueprint blueprint,
+            @Nullable Blueprint blueprint,
             Rehearsal sample,
             Remarks remarks) {}
 
@@ -102,7 +105,11 @@ record Destination(
                 request.layout().successor(new LayoutId(request.layout().id().value() + 1), plan);
         Map<String, List<String>> recordKeys = new LinkedHashMap<>();
         List<String> additions = new ArrayList<>();
-        for (TableSpec spec : next.tables()) {
+        if (next.holdsAGroup()) {
+            requireNoOtherTables(new Group(next), refusals);
+            origin.mapping().tableNames().forEach(table -> recordKeys.put(table, List.of()));
+        }
+        for (TableSpec spec : next.holdsAGroup() ? List.<TableSpec>of() : next.tables()) {
             Table table = Table.find(session, spec.name())
                     .orElseThrow(() -> ProblemException.refused(
                             "no_such_table",
@@ -144,17 +151,29 @@ record Destination(
                                 .toList(),
                         Holder.amongKeys(sequence.feeds(), origin.mapping(), recordKeys)));
         run("ROLLBACK TO contract");
-        Blueprint blueprint = land(samples, next, planned, Names.of(scratch));
+        Blueprint blueprint = next.holdsAGroup() ? null : land(samples, next, planned, Names.of(scratch));
         return new Outcome(
                 unpacker.missing(),
                 Sql.script(List.of(given, Sql.script(additions))),
                 Sql.script(atContract),
                 blueprint,
-                Rehearsal.of(
-                        session,
-                        blueprint,
-                        samples.stream().mapToInt(Origin.Sample::size).sum()),
+                blueprint == null
+                        ? Rehearsal.NONE
+                        : Rehearsal.of(
+                                session,
+                                blueprint,
+                                samples.stream().mapToInt(Origin.Sample::size).sum()),
                 remarks);
+    }
+
+    /** They would join the group, though the old store lacks them. */
+    private void requireNoOtherTables(Group group, Refusals refusals) {
+        group.tableNames(session).stream()
+                .filter(table -> !origin.mapping().has(table))
+                .forEach(table -> refusals.add(
+                        "name_taken",
+                        "the group would take in the table " + table + ", which is here already",
+                        "drop it, move to an empty database, or list the group's tables by name"));
     }
 
     /** The sample stands in tables as the old layout, so the checks and the mirror are those of a plan in one database. */

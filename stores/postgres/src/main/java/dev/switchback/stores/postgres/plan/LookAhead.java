@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -26,6 +27,12 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
     static final String OUT_OF_TIME = "the time ran out; give --look-ahead more";
 
     public Misfits run() {
+        if (question.plan().layout().holdsAGroup()) {
+            throw ProblemException.refused(
+                    "not_supported",
+                    "a group's tables move as they are, so there is no mapping to try",
+                    "run plan, and then start");
+        }
         Orphans orphans = new Orphans(
                 question.plan(), System.nanoTime() + question.lookAhead().toNanos());
         Misfits ofRecords = tryRecords();
@@ -54,7 +61,8 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
     }
 
     private Misfits inAMove(MovePlanner.Groundwork groundwork, StoreSpec target, Session session, int shard) {
-        Blueprint blueprint = groundwork.rehearse(session, shard, List.of()).blueprint();
+        Blueprint blueprint = Objects.requireNonNull(
+                groundwork.rehearse(session, shard, List.of()).blueprint());
         // This transaction is idle while an old shard answers.
         session.execute("SET LOCAL idle_in_transaction_session_timeout = '1min'");
         Batches source = new Batches.Fetched(

@@ -10,11 +10,13 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -130,10 +132,10 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Origin origin = groundwork.origins().getFirst();
         Remarks remarks = groundwork.remarks();
         inspector.onEveryShard(store, (session, shard) -> {
-            KeyBytes.requireUnicode(session, origin.mapping().root());
+            origin.mapping().roots().forEach(root -> KeyBytes.requireUnicode(session, root));
             return shard;
         });
-        List<Origin.Sample> samples = samples(slicing, origin);
+        List<Origin.Sample> samples = request.layout().holdsAGroup() ? List.of() : samples(slicing, origin);
         List<Destination.Outcome> outcomes = inspector.onEveryShard(
                 target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
         requireAlike(
@@ -146,7 +148,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
 
         Transplant transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
         long records = groundwork.origins().stream()
-                .mapToLong(each -> each.mapping().root().table().rows())
+                .flatMap(each -> each.mapping().roots().stream())
+                .mapToLong(root -> root.table().rows())
                 .sum();
         return new Preview(
                         request.plan(),
@@ -275,11 +278,14 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */
     private Map<String, String> wholeRows(Origin origin, Destination.Outcome outcome) {
+        Blueprint rehearsed = outcome.blueprint();
+        if (rehearsed == null) {
+            return Group.rowDefinitions(origin.mapping());
+        }
         Map<String, String> rows =
                 new TreeMap<>(RecordForm.alone("", request.slicing().keyColumns(), origin.mapping())
                         .rowDefinitions());
-        rows.keySet()
-                .retainAll(RecordForm.of(outcome.blueprint()).rowDefinitions().keySet());
+        rows.keySet().retainAll(RecordForm.of(rehearsed).rowDefinitions().keySet());
         return rows;
     }
 

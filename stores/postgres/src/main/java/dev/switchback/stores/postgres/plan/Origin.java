@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
@@ -63,6 +64,9 @@ record Origin(
         session.begin("ISOLATION LEVEL REPEATABLE READ");
         Names scratch = Names.of(Shadows.freshSchema());
         session.execute("CREATE SCHEMA " + scratch.state());
+        if (request.layout().holdsAGroup()) {
+            new Group(request.layout()).requireMovable(session);
+        }
         Mapping old =
                 Resolver.plain(session, scratch, request.slicing().keyColumns()).resolve(request.layout(), null);
         List<Field> fields = Field.of(old, installed.fields());

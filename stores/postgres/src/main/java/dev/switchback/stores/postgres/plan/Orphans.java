@@ -29,6 +29,9 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
 
     /** Refuses a plan whose cutover would be held up by rows that have no record key at all. */
     public static void requireNoneKeyless(Session session, Inspection.OfPlan request) {
+        if (request.layout().holdsAGroup()) {
+            return;
+        }
         List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
         for (TableSpec spec : request.layout().tables()) {
             Table table = Table.require(session, spec.name());

@@ -32,12 +32,16 @@ final class Packer {
     private record Change(String table, String event) {}
 
     private static final String LEFT = "not_carried";
+    private static final String KEYS_OF_A_GROUP =
+            "The new store gets the foreign keys at contract. Until then the old store"
+                    + " enforces them, so after cutover a violation shows at COMMIT.";
 
     private final Definitions definitions;
     private final Map<String, MappedTable> moved = new LinkedHashMap<>();
     private final List<Doomed> doomed;
     private final Slicing target;
     private final boolean splitsShards;
+    private final boolean ofAGroup;
     private final Remarks remarks;
     private final Crossings crossings;
     private final Refusals refusals = new Refusals();
@@ -52,6 +56,7 @@ final class Packer {
         this.doomed = doomed;
         this.target = Objects.requireNonNull(links.target());
         this.splitsShards = links.linksPerShard() > 1;
+        this.ofAGroup = old.layout().holdsAGroup();
         this.remarks = remarks;
         this.crossings = new Crossings(remarks);
     }
@@ -169,6 +174,9 @@ final class Packer {
 
     private void placeTrigger(Attachment trigger) {
         beforeCopy.add(trigger);
+        if (ofAGroup) {
+            return;
+        }
         Map<String, String> placements = moved.keySet().stream()
                 .collect(Collectors.toMap(
                         table -> table, table -> recordKey(table).get(target.column())));
@@ -215,7 +223,8 @@ final class Packer {
         if (!index.valid()) {
             leave(index, "is invalid, because its build failed or is still running");
         } else if (index.kind() == Attachment.Kind.UNIQUE
-                || (index.findsRowsBy(key)
+                || (!ofAGroup
+                        && index.findsRowsBy(key)
                         && beforeCopy.stream()
                                 .noneMatch(each ->
                                         List.of(index.table(), index.relation()).contains(each.relation())
@@ -233,7 +242,7 @@ final class Packer {
         if (!keeps(parent)
                 || key.parentKey().stream().anyMatch(column -> doomed.contains(new Doomed(parent, column)))) {
             leave(key, "points at what the plan replaces in " + parent);
-        } else if (key.joins(own, parents)) {
+        } else if (!ofAGroup && key.joins(own, parents)) {
             (key.valid() ? beforeCopy : atContract).add(key);
         } else if (target.shards() == 1
                 || key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())))) {
@@ -245,10 +254,15 @@ final class Packer {
                         "declare it on each partition instead, or drop it for the move");
             }
             atContract.add(key);
-            remarks.note("The " + key.label()
-                    + " joins different records, so the new store gets it at contract, as NOT VALID."
-                    + " Until then the old store enforces it."
-                    + (key.cascades() ? " Its action fails if it reaches a slice that the other store serves." : ""));
+            remarks.note(
+                    ofAGroup
+                            ? KEYS_OF_A_GROUP
+                            : "The " + key.label()
+                                    + " joins different records, so the new store gets it at contract, as NOT VALID."
+                                    + " Until then the old store enforces it."
+                                    + (key.cascades()
+                                            ? " Its action fails if it reaches a slice that the other store serves."
+                                            : ""));
         } else {
             crossings.keyAcrossShards(key);
         }

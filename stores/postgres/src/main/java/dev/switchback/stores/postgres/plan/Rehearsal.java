@@ -51,6 +51,7 @@ import java.util.Optional;
 public record Rehearsal(
         int records, double seconds, long bytes, List<String> misfits, List<String> reasons, List<String> unstable) {
     public static final int SAMPLE = 400;
+    static final Rehearsal NONE = new Rehearsal(0, 0, 0, List.of(), List.of(), List.of());
     private static final int SAMPLE_UNDER_LOCK = 40;
 
     /** A rehearsal, and what it learned of the plan. {@code real} is the old layout, where the blueprint has its copies. */

@@ -10,6 +10,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
@@ -38,9 +39,11 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         return new Keys(
                 names,
                 slicing,
-                root.recordKey().stream()
-                        .map(Table.require(session, root.name())::column)
-                        .toList());
+                root.source() == TableSpec.Source.GROUP
+                        ? Group.KEY
+                        : root.recordKey().stream()
+                                .map(Table.require(session, root.name())::column)
+                                .toList());
     }
 
     /** Ranges of keys must mean the same in every table. */
@@ -81,23 +84,29 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         Refusals.throwIfAny(Neighbours.subscribersAtRisk(session, List.of(), List.of()));
         session.execute("CREATE SCHEMA " + names.state());
         TableSpec rootSpec = dataset.tables().getFirst();
-        Table root = Table.require(session, rootSpec.name());
-        Slicing slicing = slicingOf(root, rootSpec);
+        Layout layout = Layout.adopted(new LayoutId(0), dataset);
+        Slicing slicing = layout.holdsAGroup()
+                ? slicingOfGroup(session, layout)
+                : slicingOf(Table.require(session, rootSpec.name()), rootSpec);
         Keys keys = keysOf(session, names, slicing, rootSpec);
-        Mapping mapping = Resolver.plain(session, names, slicing.keyColumns())
-                .resolve(Layout.adopted(new LayoutId(0), dataset), null);
+        Mapping mapping = Resolver.plain(session, names, slicing.keyColumns()).resolve(layout, null);
         SearchPath.requireSafe(session, mapping.tableNames());
 
         Refusals refusals = new Refusals();
         if (!keys.columns().stream().allMatch(Column::notNull)
-                || Set.copyOf(mapping.tableNames()).size() < dataset.tables().size()) {
+                || (!layout.holdsAGroup()
+                        && Set.copyOf(mapping.tableNames()).size()
+                                < dataset.tables().size())) {
             refusals.add(
                     "bad_record_key",
-                    "the record_key of " + root.shortName() + " can be null, or a table is listed twice",
+                    "the record_key of " + mapping.root().table().shortName()
+                            + " can be null, or a table is listed twice",
                     "use the primary key, and list each table once");
         }
         for (MappedTable table : mapping.tables()) {
-            requireComparableKey(keys, table, refusals);
+            if (!layout.holdsAGroup()) {
+                requireComparableKey(keys, table, refusals);
+            }
             if (table.table().triggers().stream().anyMatch(name -> name.contains("switchback_"))) {
                 refusals.add(
                         "already_adopted",
@@ -114,6 +123,16 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                                 .map(column -> table.name() + "." + column.definition()))
                         .sorted()
                         .toList());
+    }
+
+    private Slicing slicingOfGroup(Session session, Layout layout) {
+        if (store.shards().size() > 1) {
+            throw badPlacement(
+                    "the store " + store.name() + " has " + store.shards().size() + " shards, and a group lies on one",
+                    "define a store for each shard, and adopt a group in each");
+        }
+        new Group(layout).requireMovable(session);
+        return Slicing.OF_A_GROUP;
     }
 
     private Slicing slicingOf(Table root, TableSpec spec) {

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Phrase;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -33,11 +34,12 @@ public final class EndingKeys {
     }
 
     public static List<String> ofMove(Session session, Layout old, Move move) {
-        String given = move.transplant().create() + move.transplant().atContract();
+        List<Phrase> given =
+                Phrase.statements(move.transplant().create() + move.transplant().atContract());
         return of(
                 session,
                 old,
-                key -> Phrase.statements(given).stream().noneMatch(statement -> adds(statement, key))
+                key -> given.stream().noneMatch(statement -> adds(statement, key))
                         && Alteration.of(move.amendment()).carried().stream()
                                 .noneMatch(carried -> carried.rule().relation().equals(key.table())
                                         && carried.rule().name().equals(key.name())));
@@ -58,7 +60,11 @@ public final class EndingKeys {
     private static List<String> of(Session session, Layout old, Predicate<Table.ForeignKey> ends) {
         Map<String, List<String>> recordKeys = new HashMap<>();
         List<Table.ForeignKey> keys = new ArrayList<>();
-        for (TableSpec spec : old.tables()) {
+        if (old.holdsAGroup()) {
+            Table.findAll(session, new Group(old).tableNames(session))
+                    .forEach(table -> keys.addAll(table.foreignKeys()));
+        }
+        for (TableSpec spec : old.holdsAGroup() ? List.<TableSpec>of() : old.tables()) {
             Table.find(session, spec.name()).ifPresent(table -> {
                 // Not by Table.recordKey, which would fail every look while a key's column is renamed.
                 recordKeys.put(

@@ -56,7 +56,8 @@ SELECT json_build_object(
     LATERAL (SELECT pg_get_serial_sequence(c.oid::regclass::text, a.attname) AS name) s
     WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
   'indexes', (
-    SELECT coalesce(json_agg(json_build_object('columns', k.names, 'key', i.indisunique AND k.not_null AND k.width = i.indnkeyatts)
+    SELECT coalesce(json_agg(json_build_object('columns', k.names, 'key', i.indisunique AND k.not_null AND k.width = i.indnkeyatts,
+                                               'primary', i.indisprimary)
                              ORDER BY i.indisprimary DESC, i.indexrelid), '[]')
     FROM pg_index i,
     LATERAL (SELECT array_agg(a.attname ORDER BY u.n) AS names, bool_and(${neverNull}) AS not_null, count(*) AS width
@@ -78,7 +79,8 @@ SELECT json_build_object(
   'rows', (SELECT coalesce(sum(greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))), 0) FROM pg_class WHERE oid = ANY (tree.members || c.oid) AND relkind <> 'p'))
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
      LATERAL (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level > 0 ORDER BY level, relid::text COLLATE "C") AS members OFFSET 0) tree
-WHERE c.oid = coalesce(to_regclass(?), to_regclass(quote_ident(?)))
+WHERE c.oid = ANY (ARRAY(SELECT coalesce(to_regclass(name), to_regclass(quote_ident(name))) FROM unnest(?::text[]) name))
+ORDER BY format('%I.%I', n.nspname, c.relname) COLLATE "C"
 
 -- name: hides_rows
 -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.

@@ -160,7 +160,7 @@ attached(kind, class, id, index, name, sql, after, valid, roles) AS (
          -- The remark also keeps CONCURRENTLY from being put in, which a partitioned table does not take.
          CASE c.relkind WHEN 'I' THEN E'-- This only takes over the indexes of the partitions.\n' ELSE '' END ||
          replace(pg_get_indexdef(c.oid), format(' ON ONLY %s ', t.oid::regclass), format(' ON %s ', t.oid::regclass)) || ';', NULL, i.indisvalid, '{}'
-  FROM t JOIN pg_index i ON i.indrelid = t.oid JOIN pg_class c ON c.oid = i.indexrelid
+  FROM t JOIN pg_index i ON i.indrelid = t.oid JOIN pg_class c ON c.oid = i.indexrelid AND c.relname !~ '^switchback_rows_'
   WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid AND contype IN ('p', 'u', 'x'))
   UNION ALL
   SELECT 'trigger', g.tableoid, g.oid, NULL, g.tgname, pg_get_triggerdef(g.oid) || ';',

@@ -2,7 +2,8 @@
 -- layout they have one copy, and the table arrivals lists their partition.
 
 -- name: table
-CREATE VIEW ${code}.record_keys(relation, columns) AS VALUES ${recordKeys};
+-- The columns that a table's key is made of, and the key's parts as SQL over the row t.
+CREATE VIEW ${code}.record_keys(relation, columns, parts) AS VALUES ${recordKeys};
 
 -- The search path that has the operators which compare those columns.
 CREATE FUNCTION ${code}.key_path() RETURNS text LANGUAGE sql STABLE SET search_path FROM CURRENT RETURN current_setting('search_path');
@@ -87,7 +88,7 @@ SELECT partition FROM ${state}.arrivals WHERE pending AND seen_at BETWEEN now() 
 
 -- name: with_keys
 -- Of the partitions in carried, those that are still the dataset's, with their table and their key columns.
-SELECT carried.*, relation, (SELECT string_agg(format('t.%I', part), ', ') FROM unnest(columns) part) AS key
+SELECT carried.*, relation, parts AS key
 FROM carried JOIN ${code}.record_keys ON to_regclass(relation) = pg_partition_root(partition) AND to_regclass(relation) <> partition
 
 -- name: old_is_never_ahead

@@ -68,6 +68,7 @@ SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indi
        || regexp_replace(substring(pg_get_indexdef(c.oid) FROM ' USING .*'), ' WITH \(\w+=[^()]*\)', ''), NULL,
        format('DROP INDEX IF EXISTS %s;', c.oid::regclass)
 FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_'
 WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = c.oid AND contype <> 'f')
 UNION ALL
 SELECT g.tableoid, g.oid, t.holder, t.root, part.*
@@ -143,7 +144,8 @@ FROM t, LATERAL (
   WHERE t.relreplident <> 'd') s(kind, name, value, reset)
 UNION ALL
 SELECT t.holder, t.root, 'option of', c.relname || ': ' || s.name, s.value, altering || s.value || ';', altering || s.reset || ';'
-FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition,
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_',
      format('ALTER INDEX IF EXISTS %s ', c.oid::regclass) altering, LATERAL (
   SELECT option_name, format('SET (%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(c.reloptions)
   UNION ALL

@@ -7,13 +7,13 @@
 CREATE FUNCTION ${code}.cut_keys(OUT _records bigint, OUT _bounds ${code}.key[]) LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), (SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree(${rootName})), 1));
+  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(${bytes}, 1));
   _sample ${code}.key[];
   _last ${code}.key;
 BEGIN
-  _sample := ARRAY(SELECT ${rootKey} FROM ${rootTable} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
+  _sample := ${sampledKeys};
   _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
+  _last := ${lastKey};
   _bounds := ARRAY(
     SELECT DISTINCT bound FROM (
       SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
@@ -68,7 +68,7 @@ UPDATE ${ranges} SET verified_to = NULL, verified = false, verified_records = 0 
     DECLARE
       _open ${ranges} := (SELECT r FROM ${ranges} r WHERE ${own} AND upto IS NULL);
       _last ${code}.key :=
-        (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
+        ${lastKey};
     BEGIN
       IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > (${code}.keys_of(_open.after))[1]) THEN

@@ -1,5 +1,6 @@
 -- Keys, records and versions. An array of records runs parallel to its array of keys, with null for an absent record.
 
+-- name: functions
 CREATE TYPE ${code}.key AS (${keyDefinition});
 CREATE TYPE ${code}.record AS (${recordDefinition});
 
@@ -15,23 +16,6 @@ $switchback$;
 CREATE FUNCTION ${code}.label_of(k ${code}.key) RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT array_to_string(${code}.parts_of(k), '/')
 $switchback$;
-
-CREATE FUNCTION ${code}.keys_between(_after ${code}.key, _upto ${code}.key, _limit bigint)
-RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
-#variable_conflict use_column
-BEGIN
-  RETURN ARRAY(SELECT ${rootKey} FROM (${rootKeysBetween}) t WHERE ${seesAllRows});
-END $switchback$;
-
-CREATE FUNCTION ${code}.have_roots(_keys ${code}.key[]) RETURNS boolean[] LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN ARRAY(SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL FROM unnest(_keys) k);
-END $switchback$;
-
-CREATE FUNCTION ${code}.lock_roots(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE) locked;
-END $switchback$;
 
 -- Every writer of a record holds its version row from here until it commits. A step of 0 only claims the row.
 CREATE FUNCTION ${code}.bump(_keys ${code}.key[], _step integer) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -68,3 +52,30 @@ BEGIN
     END IF;
   END LOOP;
 END $switchback$;
+
+-- name: of_roots
+CREATE FUNCTION ${code}.keys_between(_after ${code}.key, _upto ${code}.key, _limit bigint)
+RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN ARRAY(SELECT ${rootKey} FROM (${rootKeysBetween}) t WHERE ${seesAllRows});
+END $switchback$;
+
+CREATE FUNCTION ${code}.have_roots(_keys ${code}.key[]) RETURNS boolean[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL FROM unnest(_keys) k);
+END $switchback$;
+
+CREATE FUNCTION ${code}.lock_roots(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE) locked;
+END $switchback$;
+
+-- name: last_key
+(SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1)
+
+-- name: bytes
+pg_relation_size(${rootName}), (SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree(${rootName}))
+
+-- name: sampled_keys
+ARRAY(SELECT ${rootKey} FROM ${rootTable} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns})

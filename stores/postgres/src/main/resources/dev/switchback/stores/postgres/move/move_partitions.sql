@@ -4,8 +4,7 @@
 CREATE FUNCTION ${code}.keys_in_default_partitions(_table regclass) RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
 DECLARE
   _query text := (
-    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t', (SELECT string_agg(format('t.%I', part), ', ') FROM unnest(columns) part),
-                             ${codeName}, partdefid::regclass), ' UNION ALL ')
+    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t', parts, ${codeName}, partdefid::regclass), ' UNION ALL ')
     FROM ${code}.record_keys, pg_partition_tree(_table) JOIN pg_partitioned_table ON partrelid = relid AND partdefid <> 0
     WHERE to_regclass(relation) = _table);
   _keys ${code}.key[];

@@ -10,18 +10,20 @@ DECLARE
   _records ${code}.record[] := ${code}.load_old(_keys);
   _parts text[] := ${code}.parts_of(_keys[1]);
 BEGIN
-  IF (_records[1]).${firstKeyField} IS NOT NULL THEN
+  IF ${hasRecordApi} AND (_records[1]).${firstKeyField} IS NOT NULL THEN
     PERFORM ${code}.read(_parts, '{-1}');
     PERFORM ${code}.write('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', false, 100);
     PERFORM ${code}.requested(_keys[1], _records[1], '{}'), ${code}.require_kept(_keys, _records, _records);
   END IF;
-  PERFORM ${code}.store_old('{}', '{}'), ${code}.post('{}', false);
+  IF ${hasRecordApi} THEN
+    PERFORM ${code}.store_old('{}', '{}'), ${code}.post('{}', false);
+  END IF;
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT ${isOld} THEN
     PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link), ${code}.has_written_own_tables();
   END IF;
   -- Last, because these bring their own lock_timeout.
-  IF (_records[1]).${firstKeyField} IS NOT NULL THEN
+  IF ${hasRecordApi} AND (_records[1]).${firstKeyField} IS NOT NULL THEN
     PERFORM ${code}.read_one(_parts, -1, 0), ${code}.write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
   END IF;
 END $switchback$;
@@ -31,6 +33,9 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
   PERFORM ${code}.unpack(${code}.pack(_link, '{}', NULL)), ${code}.clear(_link, NULL, '{}', '{}', '{}');
   PERFORM ${code}.store_newer(_link, ${code}.pack(_link, '{}', NULL)), ${code}.put('{}', '{}', false), ${code}.set_versions('{}');
-  PERFORM ${code}.take(_link, 1, '{}'), ${code}.clear_own(_link, '{}', '{}', '{}');
-  PERFORM ${code}.land_own(_link, -1, 0, NULL, NULL, ${code}.amendment()::text, NULL);
+  PERFORM ${code}.take(_link, 1, '{}');
+  IF ${hasRecordApi} THEN
+    PERFORM ${code}.clear_own(_link, '{}', '{}', '{}');
+    PERFORM ${code}.land_own(_link, -1, 0, NULL, NULL, ${code}.amendment()::text, NULL);
+  END IF;
 END $switchback$;

@@ -8,6 +8,7 @@ DECLARE
   _code regnamespace := to_regnamespace(${codeName});
   _own_path text := current_setting('search_path');
   _record_keys jsonb := '{}';
+  _row_keys jsonb;
   _arrivals oid[] := '{}';
   _question record;
   _rows text;
@@ -22,6 +23,10 @@ BEGIN
   IF to_regclass(_code || '.record_keys') IS NOT NULL THEN
     _record_keys := (SELECT jsonb_object_agg(relation, columns) FROM ${code}.record_keys);
     PERFORM set_config('search_path', ${code}.key_path(), true);
+  END IF;
+  IF to_regtype(_code || '.member') IS NOT NULL THEN
+    _row_keys := (SELECT jsonb_object_agg(relation, parts) FROM ${code}.record_keys
+                  WHERE columns <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation)));
   END IF;
   IF to_regclass(${stateName} || '.arrivals') IS NOT NULL THEN
     _arrivals := ARRAY(SELECT partition FROM ${state}.arrivals WHERE pending);
@@ -60,7 +65,7 @@ END $switchback$;
 
 -- name: going
 -- The layout's tables that go. The functions have a type for the columns that storing a record writes in each.
-SELECT to_regclass(name) AS source, to_regclass(_code || '.row_' || place - 1) AS stored,
+SELECT to_regclass(name) AS source, to_regclass(_code || '.row_' || place - 1) AS stored, _row_keys ->> name AS row_key,
        ARRAY(SELECT attname FROM jsonb_array_elements_text(_record_keys -> name) WITH ORDINALITY part(name, place)
              JOIN pg_attribute ON attrelid = to_regclass(listed.name) AND attname = part.name ORDER BY part.place) AS key
 FROM unnest(${installed}) WITH ORDINALITY listed(name, place) WHERE name = ANY (${tables}) AND to_regclass(name) IS NOT NULL
@@ -76,8 +81,8 @@ UNION ALL
 SELECT p.relid, 'it came with its partition', 'true' FROM (${going}) g, pg_partition_tree(g.source) p
 WHERE p.isleaf AND (p.relid = ANY (_arrivals) OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = p.relid AND tgname = 'switchback_row' AND tgenabled <> 'D'))
 UNION ALL
-SELECT source, list.reason, format('EXISTS (SELECT FROM %s k WHERE %s)', list.keys,
-         (SELECT string_agg(format('t.%I = k.k%s', part, place), ' AND ') FROM unnest(key) WITH ORDINALITY p(part, place)))
+SELECT source, list.reason, format('EXISTS (SELECT FROM %s k WHERE %s)', list.keys, coalesce('(k.k1, k.k2) = (' || row_key || ')',
+         (SELECT string_agg(format('t.%I = k.k%s', part, place), ' AND ') FROM unnest(key) WITH ORDINALITY p(part, place))))
 FROM (${going}) g, LATERAL (
   SELECT to_regclass(name)::text, reason FROM (VALUES
     (${stateName} || '.differences', 'the layouts differed in its record'),
@@ -87,7 +92,7 @@ FROM (${going}) g, LATERAL (
   UNION ALL
   SELECT format('(SELECT k.* FROM %s u, unnest(%s.keys_of(u.parts)) k)', notes, _code), 'it was written on a restored disk'
   FROM to_regclass(${stateName} || '.unfenced') notes WHERE notes IS NOT NULL AND ${moving}) list(keys, reason)
-WHERE list.keys IS NOT NULL AND key <> '{}'
+WHERE list.keys IS NOT NULL AND CASE WHEN _row_keys IS NULL THEN key <> '{}' ELSE row_key IS NOT NULL END
 
 -- name: of_other_tables
 -- Those that the plan made beside its layout. The rows that it put there itself are of the transaction that made the table's type.

@@ -1,0 +1,134 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dataset whose records are the rows of many tables. A record's key is its table's name and a {@link RowKey}, so
+ * keys and records have the same types whatever the tables are.
+ */
+public record Group(Layout layout) {
+    public static final List<Column> KEY = List.of(
+            field(Slicing.OF_A_GROUP.keyColumns().getFirst(), "text", "pg_catalog.\"C\""),
+            field(Slicing.OF_A_GROUP.keyColumns().getLast(), "jsonb", null));
+
+    private static final List<Column> RECORD = List.of(KEY.getFirst(), KEY.getLast(), field("rows", "text", null));
+
+    private record Row(String columns, RowKey.Choice key) {}
+
+    private static Column field(String name, String type, @Nullable String collation) {
+        return new Column(name, type, type, collation, true, true, false, false, false, null);
+    }
+
+    /** A query for the names of the tables that its file stands for now. */
+    public String query() {
+        List<TableSpec> specs = layout.tables();
+        List<String> schemas =
+                specs.stream().flatMap(spec -> spec.wholeSchema().stream()).toList();
+        List<String> named = specs.stream()
+                .filter(spec -> !spec.standsForMany())
+                .map(TableSpec::name)
+                .toList();
+        return new Scope()
+                .with("everything", specs.contains(TableSpec.EVERY_TABLE))
+                .with("schemas", Sql.textArray(schemas))
+                .with("named", Sql.textArray(named))
+                .render("catalog/group#tables");
+    }
+
+    public List<String> tableNames(Session session) {
+        return session.plainQuery(query(), row -> row.getString(1));
+    }
+
+    /** Names every table that a move could not take. Until then such a table is left alone. */
+    public void requireMovable(Session session) {
+        Refusals refusals = new Refusals();
+        layout.tables().stream()
+                .filter(spec -> !spec.standsForMany())
+                .forEach(spec -> refuseFlaw(Table.require(session, spec.name()), refusals));
+        refusals.throwIfAny();
+        Table.findAll(session, tableNames(session)).forEach(table -> refuseFlaw(table, refusals));
+        refusals.throwIfAny();
+    }
+
+    private static void refuseFlaw(Table table, Refusals refusals) {
+        Table.Flaw flaw = flawOf(table);
+        if (flaw != null) {
+            refusals.add("unsupported_table", table.shortName() + " " + flaw.why(), flaw.next());
+        }
+    }
+
+    private static Table.@Nullable Flaw flawOf(Table table) {
+        return table.unsupported() == null && table.writable().isEmpty()
+                ? new Table.Flaw("has no column that can be written", "give it one, or drop it")
+                : table.unsupported();
+    }
+
+    /** The group as it is now. */
+    Mapping resolve(Resolver resolver) {
+        Session session = resolver.session();
+        List<Table> movable = Table.findAll(session, tableNames(session)).stream()
+                .filter(table -> flawOf(table) == null)
+                .toList();
+        return mappingOf(resolver, movable, RowKey::choose);
+    }
+
+    /** The group as a move's {@link #rowDefinitions} have it, whatever tables and keys have come since. */
+    public Mapping resolve(Session session, Names names, Map<String, String> definitions) {
+        return mappingOf(
+                Resolver.plain(session, names, Slicing.OF_A_GROUP.keyColumns()),
+                Table.findAll(session, definitions.keySet()),
+                table -> Json.read(Objects.requireNonNull(definitions.get(table.name())), Row.class)
+                        .key());
+    }
+
+    private Mapping mappingOf(Resolver resolver, List<Table> found, Function<Table, RowKey.Choice> keyOf) {
+        if (found.isEmpty()) {
+            throw ProblemException.refused("no_such_table", "the group has no table", "create its tables first");
+        }
+        List<MappedTable> tables = found.stream()
+                .map(table -> {
+                    RowKey.Choice key = keyOf.apply(table);
+                    return new MappedTable(
+                            table, TableSpec.Source.GROUP, key.columns(), table.writable(), "", key.shared());
+                })
+                .toList();
+        Keys.useOwnOperators(
+                resolver.session(),
+                resolver.names(),
+                found.stream().map(Table::name).toList());
+        return new Mapping(
+                layout,
+                tables,
+                tables.getFirst(),
+                "",
+                RECORD,
+                List.of(),
+                resolver.domains(found.stream().flatMap(table -> table.columns().stream())));
+    }
+
+    /** What both stores of a move must agree on, for each table. */
+    public static Map<String, String> rowDefinitions(Mapping group) {
+        return group.tables().stream()
+                .collect(Collectors.toMap(
+                        MappedTable::name,
+                        table -> Json.text(new Row(
+                                Sql.list(table.stored(), Column::definition),
+                                new RowKey.Choice(table.key(), table.sharesKeys())))));
+    }
+}

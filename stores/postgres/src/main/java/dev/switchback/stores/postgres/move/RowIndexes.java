@@ -1,0 +1,27 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Group;
+import dev.switchback.stores.postgres.catalog.RowKey;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.shard.Site;
+
+/** Gives a group's tables the indexes that their {@link RowKey}s need, while they are being written. */
+record RowIndexes(Site site, Move move) {
+    void build() {
+        boolean built = Builder.alone(site.server(), site.names(), session -> {
+            new Group(move.layout())
+                    .resolve(session, site.names(), move.transplant().wholeRows()).tables().stream()
+                            .flatMap(table -> new RowKey(site.names(), table).indexes().stream())
+                            .forEach(index -> Builder.build(
+                                    session,
+                                    new Transplant.Index(index.qualifiedName(), index.create("CONCURRENTLY"))));
+            return "";
+        });
+        if (!built) {
+            throw new StoreException(
+                    StoreException.Kind.CONTENDED, "contended", "another agent is building an index", null);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+-- Which tables a group has.
+
+-- name: tables
+-- A query for their names. An extension makes its own tables, and a partition goes with its table.
+SELECT format('%I.%I', n.nspname, c.relname) COLLATE "C" AS name
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind IN ('r', 'p') AND c.relpersistence <> 't' AND NOT c.relispartition
+  AND (c.oid IN (SELECT coalesce(to_regclass(name), to_regclass(quote_ident(name))) FROM unnest(${named}) name)
+       OR (${everything} OR n.oid IN (SELECT to_regnamespace(name) FROM unnest(${schemas}) name))
+          AND n.nspname !~ '^(pg_|information_schema$|switchback[a-z]*_)'
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))
+ORDER BY 1
+
+-- name: drop_indexes
+-- Those that a move has given the tables whose own keys do not order their rows.
+DO $switchback$
+DECLARE
+  _index regclass;
+BEGIN
+  FOR _index IN
+    SELECT c.oid FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE starts_with(c.relname, ${prefix})
+  LOOP
+    EXECUTE format('DROP INDEX %s', _index);
+  END LOOP;
+END $switchback$;

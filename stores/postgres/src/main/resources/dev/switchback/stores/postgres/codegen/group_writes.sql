@@ -1,0 +1,173 @@
+-- How a group's writes are captured, and how its records are stored. group.sql describes its tables.
+
+-- name: capturing
+-- The statement that hands a trigger's keys to captured, in batches. Only the trigger's own function sees its rows.
+-- A plain table's trigger names it, so that it may be renamed. One that a partition has copied cannot.
+CREATE FUNCTION ${code}.capturing(_argument text, _table oid, _event text, _level text) RETURNS text
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _m ${code}.member := ${code}.member(CASE WHEN strpos(_argument, '.') > 0 THEN _argument
+    ELSE (pg_identify_object('pg_class'::regclass, pg_partition_root(_table), 0)).identity END);
+  _side CONSTANT text := 'SELECT %s AS key, %s AS old, row_number() OVER () AS n, %s AS size FROM %s t%s';
+  _ignored text := ${code}.note_writer();
+BEGIN
+  IF _m.name IS NULL AND _argument = 'partition' AND pg_partition_root(_table) IS NULL THEN
+    RETURN 'SELECT'; -- It has been detached.
+  ELSIF _m.name IS NULL THEN
+    RAISE undefined_table USING HINT = 'Give it its earlier name until the move has ended.',
+      MESSAGE = format('switchback: %s has been renamed during a move', pg_partition_root(_table));
+  END IF;
+  RETURN format(
+    'SELECT %s.captured(%L, array_agg(key) FILTER (WHERE old), array_agg(key) FILTER (WHERE NOT old), max(size), %L)
+     FROM (%s) written GROUP BY n / ${batchSize}', ${codeName}, _m.name, _level,
+    concat_ws(' UNION ALL ',
+      CASE WHEN _event <> 'INSERT' THEN format(_side, _m.key, 'true', '0',
+        CASE _level WHEN 'ROW' THEN '(SELECT ($1).*)' ELSE 'old_rows' END, _m.aliases) END,
+      CASE WHEN _event <> 'DELETE' THEN format(_side, _m.key, 'false', 'pg_column_size(t.*)',
+        CASE _level WHEN 'ROW' THEN '(SELECT ($2).*)' ELSE 'new_rows' END, _m.aliases) END));
+END $switchback$;
+
+-- A session compiles these again for each trigger, so they are as short as can be.
+CREATE FUNCTION ${code}.written() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, TG_OP, TG_LEVEL);
+  RETURN NULL;
+${forgiving}
+END $switchback$;
+
+CREATE FUNCTION ${code}.row_written() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, TG_OP, TG_LEVEL) USING OLD, NEW;
+  RETURN NULL;
+${forgiving}
+END $switchback$;
+
+-- name: forgiving
+-- With no move, a table may be altered at will, and its description follows a moment later.
+EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+  RETURN NULL;
+
+-- name: outside_a_move
+-- Nothing reads a group's versions but a move. So a write is noted only on a restarted server, whose disk may be from
+-- before one. This is the triggers' condition. It runs under the writer's search path.
+CREATE FUNCTION ${code}.notes_writes() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $switchback$
+DECLARE
+  _known boolean := ${code}.note_writer();
+BEGIN
+  RETURN ${unadmitted};
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${code}.notes_writes TO PUBLIC;
+
+CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size integer, _level text) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ${keysOfBoth};
+BEGIN
+  IF ${unadmitted} THEN
+    PERFORM ${code}.note_unfenced(_keys, ARRAY(SELECT ROW(_name, k2)::${code}.key FROM unnest(_old) k2)),
+            ${code}.bump(_keys, 1);
+  END IF;
+END $switchback$;
+
+-- name: keys_of_both
+ARRAY(SELECT ROW(_name, k2)::${code}.key FROM (SELECT DISTINCT unnest(_old || _new) ORDER BY 1) k(k2))
+
+-- name: begins_a_statement
+-- A trigger's condition, which never holds. All of a statement's BEFORE triggers precede all of its AFTER triggers.
+(CASE WHEN pg_trigger_depth() = 0 THEN set_config(${statement}, gen_random_uuid()::text, true) ELSE '' END IS NULL)
+
+-- name: in_a_move
+CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size integer, _level text) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ${keysOfBoth};
+  _ignored text := ${code}.capture(_keys);
+BEGIN
+  IF ${isOld} THEN
+    -- The size is as stored, and compression makes a value at most 255 times smaller.
+    _ignored := CASE WHEN _size > 65536 THEN ${code}.require_carriable(_keys, true) END;
+  ELSIF current_setting(${writtenLink}, true) <> '' THEN
+    -- What a key's action writes is a part of the step, which leaves the old store's own action nothing to do.
+    _ignored := ${code}.note_step(_keys, coalesce(_old <> _new, _level = 'ROW'),
+                                  _level = 'STATEMENT' AND pg_trigger_depth() = 1, current_setting(${statement}, true));
+  END IF;
+END $switchback$;
+
+-- name: storing
+-- The statement that deletes, updates or inserts the rows of some of the records in its parameter.
+CREATE FUNCTION ${code}.storing(_m ${code}.member, _change text, _from bigint, _to bigint) RETURNS text
+LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN format(
+    CASE WHEN _change = 'delete' THEN 'DELETE FROM %1$s t USING %2$s WHERE %3$s'
+         WHEN _change = 'update' THEN 'UPDATE %1$s t SET %5$s FROM %2$s, unnest(ARRAY[k.held::%4$s]) r WHERE %3$s'
+         ELSE 'INSERT INTO %1$s (%6$s) OVERRIDING SYSTEM VALUE SELECT %7$s FROM %2$s, ' || CASE WHEN _m.shared
+           THEN 'unnest(k.held::text[]) e(held), unnest(ARRAY[ltrim(e.held, ''0123456789'')::%4$s]) r,
+                 generate_series(1, split_part(e.held, ''('', 1)::bigint)'
+           ELSE 'unnest(ARRAY[k.held::%4$s]) r' END END,
+    _m.source, format('unnest($1[%s:%s]) k(k1, k2, held)', _from, _to), _m.matches, _m.row_type, _m.assignments,
+    _m.columns, _m.given);
+END $switchback$;
+
+-- Takes the tables from the _held records to the wanted ones, in one statement: foreign keys are checked at its end, so
+-- they need no order, and may form cycles. Unique rules are not, so rows go and change before others come.
+CREATE FUNCTION ${code}.store_changes(_held ${code}.record[], _records ${code}.record[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _changed ${code}.record[];
+  _statement text;
+  _outer text;
+  _ignored text;
+BEGIN
+  WITH pair AS (
+    SELECT * FROM (SELECT unnest(_held) AS held, unnest(_records) AS wanted) both_lists
+    WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows),
+  change AS MATERIALIZED (
+    SELECT c.*, (record).${firstKeyField} AS name, row_number() OVER (ORDER BY turn, (record).${firstKeyField}) AS n
+    -- Rows that share a key are held as an array. They are replaced, since nothing tells which has become which.
+    FROM pair, LATERAL (SELECT (starts_with((held).rows, '(') AND (wanted).rows IS NOT NULL) IS TRUE) u(stays),
+      LATERAL (VALUES (1, 'delete', held, NOT stays), (2, 'update', wanted, stays), (3, 'insert', wanted, NOT stays))
+        c(turn, kind, record, applies)
+    WHERE applies AND (record).rows IS NOT NULL),
+  part AS (
+    SELECT min(n) AS n, ${code}.storing(${code}.member(name), kind, min(n), max(n)) AS sql FROM change GROUP BY kind, name)
+  SELECT ARRAY(SELECT record FROM change ORDER BY n),
+         CASE WHEN count(*) = 1 THEN min(sql)
+              ELSE 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, sql), ', ' ORDER BY n) || ' SELECT ARRAY['
+                   || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY n) || ']' END
+  INTO _changed, _statement FROM part;
+  IF _statement IS NOT NULL THEN
+${beginStoring}
+    EXECUTE _statement USING _changed;
+${endStoring}
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.store_exactly(_keys ${code}.key[], _records ${code}.record[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.store_changes(${code}.load_old(_keys), _records);
+END $switchback$;
+
+CREATE FUNCTION ${code}.store_one(k ${code}.key, _given ${code}.record) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.put(ARRAY[k], ARRAY[_given], false, 'always');
+END $switchback$;
+
+-- name: inserts
+    DECLARE
+      _share record;
+    BEGIN
+      FOR _share IN SELECT ${firstKeyField} AS name, array_agg(ROW(r.*)::${code}.record) AS records
+                    FROM unnest(_records) r GROUP BY 1 LOOP
+        _ignored := ${asTheUser};
+        EXECUTE ${code}.storing(${code}.member(_share.name), 'insert', 1, cardinality(_share.records)) USING _share.records;
+        _ignored := ${asPinned};
+      END LOOP;
+    END;
+
+-- name: drift
+  RETURN QUERY
+    SELECT r.key, CASE WHEN (held).rows IS NULL THEN 'missing' WHEN (wanted).rows IS NULL THEN 'extra' ELSE 'changed' END
+    FROM (SELECT unnest(_keys) AS key, unnest(${code}.load_old(_keys)) AS held, unnest(_records) AS wanted) r
+    WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows;
