@@ -263,3 +263,5 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [An amend that added a column to a split never ended](amend-of-a-split-never-ended.md) | fixed |
 |  | [A lifted detach lost writes with one copy, and did not say so](../trials-of-restores.md) | fixed |
 |  | [After `verify`, `status` no longer named the sessions that held up a handoff](verify-hid-who-held-a-handoff.md) | fixed |
+|  | [A paused router's open transaction held up a handoff for ever](paused-router-held-a-handoff.md) | fixed |
+|  | [A commit that had lost its holder read as absent, and was then applied](orphaned-commit-read-as-absent.md) | fixed |

@@ -7,4 +7,4 @@ empties the schema that an earlier session left in its slot, and locks that sche
 
 **Fix.** The session's own temporary schema does not count. Tables that a crashed session left in it still do, once.
 
-**Test.** Only `TransactionFormsIT`, which meets it by chance.
+**Test.** `SealTest.aSessionsFirstTemporaryTableIsNoOtherTable` opens sessions until `pg_locks` shows that one has inherited a schema, so each run meets the case.

@@ -1,5 +1,5 @@
 # After `verify`, `status` no longer named the sessions that held up a handoff
-Status: fixed. The wait itself is open: `port-paused-router-holds-handoff`
+Status: fixed. So is [the wait itself](paused-router-held-a-handoff.md).
 
 ## Who found it
 An independent tester (a model).

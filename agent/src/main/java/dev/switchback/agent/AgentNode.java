@@ -50,6 +50,7 @@ public final class AgentNode implements AutoCloseable {
         this.shards =
                 new Shards(config.name(), driver, search, server.metrics(), news, ControllerLink.adoptionCheck(config));
         this.link = new ControllerLink(config, near, shards, news);
+        driver.endSessionsUnlessClaimed(link::unclaimed);
     }
 
     /** Returns once it listens. {@code near} names the shards that it should be first choice for. */

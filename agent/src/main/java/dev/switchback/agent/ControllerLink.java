@@ -12,6 +12,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.routing.LiveSecrets;
+import dev.switchback.protocol.routing.PortBackends;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -68,11 +69,30 @@ final class ControllerLink implements AutoCloseable {
         };
     }
 
-    /** The leader first, since a controller that is cut off answers with what it had. */
     LiveSecrets liveSecrets() {
+        return leaderFirst().get(LiveSecrets.PATH, LiveSecrets.class, REPORT_TIMEOUT);
+    }
+
+    /** None while the controllers cannot ask the routers. */
+    PortBackends unclaimed(PortBackends backends) {
+        try {
+            return leaderFirst()
+                    .post(
+                            PortBackends.UNCLAIMED,
+                            backends,
+                            PortBackends.class,
+                            PortBackends.CLAIM_WITHIN.multipliedBy(3));
+        } catch (ProblemException unanswered) {
+            LOG.debug("the routers could not be asked for their sessions", unanswered);
+            return PortBackends.NONE;
+        }
+    }
+
+    /** A controller that is cut off answers with what it had. */
+    private ApiClient leaderFirst() {
         List<URI> controllers = Stream.concat(Stream.ofNullable(leader), config.controllers().stream())
                 .toList();
-        return config.client(controllers).get(LiveSecrets.PATH, LiveSecrets.class, REPORT_TIMEOUT);
+        return config.client(controllers);
     }
 
     void start() {

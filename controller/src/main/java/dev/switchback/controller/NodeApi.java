@@ -21,6 +21,7 @@ import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.LiveSecrets;
+import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.ext.web.Router;
@@ -44,6 +45,7 @@ final class NodeApi {
     private final Inbox inbox;
     private final Sequencer sequencer;
     private final RouterCalls routerCalls;
+    private final Ports ports;
     private final Receipts receipts = new Receipts();
     private final Feed routing = new Feed(
             state -> state.revisions().routing(),
@@ -61,7 +63,9 @@ final class NodeApi {
             Confirmations confirmations,
             Inbox inbox,
             Sequencer sequencer,
-            RouterCalls routerCalls) {
+            RouterCalls routerCalls,
+            Ports ports) {
+        this.ports = ports;
         this.routerCalls = routerCalls;
         this.server = server;
         this.quorum = quorum;
@@ -84,6 +88,11 @@ final class NodeApi {
                 .handler(context -> NodeServer.reply(
                         context, CompletableFuture.completedFuture(report(Bodies.read(context, AgentReport.class)))));
         post(router, AdoptionCheck.PATH, AdoptionCheck.class, this::isAdopting);
+        post(
+                router,
+                PortBackends.UNCLAIMED,
+                PortBackends.class,
+                backends -> ports.unclaimed(quorum.read(null), backends));
         router.get(RouterCalls.PATH)
                 .handler(server.door()::nodesOnly)
                 .handler(server.blocking(_ -> routerCalls.recent()));

@@ -5,13 +5,17 @@ import dev.switchback.core.state.State;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.routing.PortSessions;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Asks the routers on the roll for their SQL sessions. One that is silent, or of an earlier release, counts as having none. */
 final class Ports {
@@ -30,16 +34,9 @@ final class Ports {
     }
 
     PortSessions now(State state, String dataset, boolean withLogins) {
-        List<String> urls =
-                state.routers().values().stream().map(RollEntry::url).toList();
-        clients.keySet().retainAll(urls);
         latest.keySet().retainAll(state.datasets().keySet());
-        List<CompletableFuture<PortSessions>> answers = urls.stream()
-                .map(url ->
-                        CompletableFuture.supplyAsync(() -> ask(url, dataset, withLogins), Thread::startVirtualThread))
-                .toList();
-        PortSessions all = new PortSessions(answers.stream()
-                .flatMap(answer -> answer.join().groups().stream())
+        PortSessions all = new PortSessions(askEach(state, router -> ask(router, dataset, withLogins)).stream()
+                .flatMap(answer -> answer.groups().stream())
                 .toList());
         latest.put(dataset, new Asked(System.nanoTime(), all));
         return all;
@@ -53,9 +50,33 @@ final class Ports {
                 : now(state, dataset, false);
     }
 
+    PortBackends unclaimed(State state, PortBackends backends) {
+        Set<String> left = new HashSet<>(backends.names());
+        askEach(state, Ports::backendsOf).forEach(claimed -> left.removeAll(claimed.names()));
+        return new PortBackends(left);
+    }
+
+    private static PortBackends backendsOf(ApiClient router) {
+        try {
+            return router.get(PortBackends.OF_A_ROUTER, PortBackends.class, PortBackends.CLAIM_WITHIN);
+        } catch (ProblemException _) {
+            return PortBackends.NONE;
+        }
+    }
+
+    private <T> List<T> askEach(State state, Function<ApiClient, T> question) {
+        List<String> urls =
+                state.routers().values().stream().map(RollEntry::url).toList();
+        clients.keySet().retainAll(urls);
+        List<CompletableFuture<T>> answers = urls.stream()
+                .map(url -> clients.computeIfAbsent(url, _ -> config.client(List.of(URI.create(url)))))
+                .map(router -> CompletableFuture.supplyAsync(() -> question.apply(router), Thread::startVirtualThread))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
     /** Logins are a second question, so that a router which hangs costs only the first one's wait. */
-    private PortSessions ask(String url, String dataset, boolean withLogins) {
-        ApiClient router = clients.computeIfAbsent(url, _ -> config.client(List.of(URI.create(url))));
+    private static PortSessions ask(ApiClient router, String dataset, boolean withLogins) {
         PortSessions open = PortSessions.NONE;
         try {
             open = router.get(PortSessions.path(dataset, false), PortSessions.class, ANSWER_WAIT);

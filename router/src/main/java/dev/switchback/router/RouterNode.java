@@ -100,8 +100,8 @@ public final class RouterNode implements AutoCloseable {
     /** Serves what other nodes ask of the SQL port, and says whether the request was such. */
     private static Predicate<HttpServerRequest> callsOfNodes(
             NodeServer server, SqlPort port, RoutedDatabases databases) {
-        SessionReports reports =
-                new SessionReports(server, new SessionCensus(databases, port::sessions, port::tryLogin));
+        SessionReports reports = new SessionReports(
+                server, new SessionCensus(databases, port::sessions, port::tryLogin), port::backends);
         return request -> Peers.servesCancel(request, server.door(), port) || reports.serves(request);
     }
 

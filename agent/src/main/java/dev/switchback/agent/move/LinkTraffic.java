@@ -47,6 +47,9 @@ public final class LinkTraffic implements Serving {
     @Override
     public CompletableFuture<DataReply> submit(DatasetOrders orders, DataRequest request) {
         Traffic routed = traffic.get(request.authority());
+        if (request.authority().equals(ends.next().layout())) {
+            resolveOrphans();
+        }
         return routed == null ? apart(ofOld::stale) : routed.submit(request.operations());
     }
 
@@ -74,7 +77,10 @@ public final class LinkTraffic implements Serving {
         Commit commit = ends.commit();
         Callable<DataReply> routes = ofOld::stale;
         return switch (request.question()) {
-            case PortRequest.Routes _ -> apart(routes);
+            case PortRequest.Routes _ -> {
+                resolveOrphans();
+                yield apart(routes);
+            }
             case PortRequest.Pass _ -> apart(() -> new DataReply.Pass(commit.pass()));
             case PortRequest.Vouch _ ->
                 commit.vouch(request.epochs())
@@ -114,6 +120,13 @@ public final class LinkTraffic implements Serving {
     public void retire() {
         traffic.values().forEach(Traffic::retire);
         ends.retire();
+    }
+
+    /** The agent that lost a commit may be dead, and its links not yet given to another. */
+    private void resolveOrphans() {
+        if (traffic.containsKey(ends.next().layout())) {
+            ends.resolver().keepRunning();
+        }
     }
 
     /** For a call that blocks, and that changes nothing if it fails. */

@@ -25,8 +25,7 @@ record NewStoreConfirmer(Ends ends, Slicing slicing) implements Confirmer {
 
     @Override
     public Optional<DataReply> refusalOfWrites() {
-        // The agent that lost a commit may be dead, and its links not yet given to another.
-        ends.resolver().keepRunning();
+
         return Optional.empty();
     }
 

@@ -44,6 +44,7 @@ class HeldCommitIT extends MoveScenario {
     @ValueSource(booleans = {true, false})
     void aCommitThatIsLostAfterItsLandingIsRolledForwardAndToldOf(boolean cutOff) {
         cutOver();
+        WrappedSql application = wrapped(Side.values());
         LinkEnd old = new LinkEnd(this, Side.OLD);
         LinkEnd next = new LinkEnd(this, Side.NEW);
         SqlSession hold = old.holdLanding(ANN);
@@ -55,9 +56,16 @@ class HeldCommitIT extends MoveScenario {
         }
         await("the new store holds no transaction", () -> !next.hasHolders());
         assertThat(payIn(Side.NEW, ANN)).containsExactly("1");
+        CompletableFuture<Void> asked = inBackground(() -> {
+            try (SqlSession reader = application.begin(ANN, Connection.TRANSACTION_REPEATABLE_READ)) {
+                assertThat(reader.texts(selectPay(ANN))).containsExactly("2");
+            }
+        });
+        await("the reader waits for the resolver", () -> asked.isDone() || next.hasReadersBehindAnOrphan());
         hold.close();
-
         writer.join();
+        asked.join();
+
         awaitStatus("it tells of the loss", status -> status.notes().toString().contains("has lost a commit"));
         expectPayInBothStores(ANN, "2");
         putUntilAcknowledged(ANN, 3);

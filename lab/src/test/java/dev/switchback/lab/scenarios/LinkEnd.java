@@ -74,6 +74,12 @@ final class LinkEnd {
         return !observer.texts("SELECT pid FROM " + HOLDERS).isEmpty();
     }
 
+    boolean hasReadersBehindAnOrphan() {
+        return !observer.texts(
+                        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'")
+                .isEmpty();
+    }
+
     void cutOffHolders() {
         assertThat(observer.texts("SELECT pg_terminate_backend(pid) FROM " + HOLDERS))
                 .isNotEmpty();

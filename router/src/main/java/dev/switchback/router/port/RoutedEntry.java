@@ -15,6 +15,7 @@ final class RoutedEntry implements Entry {
     private final List<Admission.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
+    private final String outwaitOrphansSql;
     private final String beforeCommitSql;
     private final String sealSql;
     private final String pass;
@@ -31,8 +32,9 @@ final class RoutedEntry implements Entry {
         this.mirrored = mirrored;
         this.shared = shared;
         StoreCalls calls = new StoreCalls(dataset);
-        this.unsettledSql =
-                calls.unsettled(mirrored.stream().map(Admission.LinkState::link).toList());
+        List<Integer> links = mirrored.stream().map(Admission.LinkState::link).toList();
+        this.unsettledSql = calls.unsettled(links);
+        this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
@@ -97,6 +99,11 @@ final class RoutedEntry implements Entry {
                 .map(link -> shared.questions().vouch(dataset, link))
                 .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    @Override
+    public String outwaitOrphansSql() {
+        return outwaitOrphansSql;
     }
 
     @Override

@@ -10,8 +10,11 @@ record StoreCalls(String dataset) {
     }
 
     String unsettled(List<Integer> links) {
-        return "SELECT "
-                + function(links.stream().map(String::valueOf).collect(Collectors.joining(",", "unsettled('{", "}')")));
+        return ofLinks("unsettled", links);
+    }
+
+    String outwaitOrphans(List<Integer> links) {
+        return ofLinks("outwait_orphans", links);
     }
 
     String beforeCommit() {
@@ -28,6 +31,11 @@ record StoreCalls(String dataset) {
 
     String unseal() {
         return "SELECT " + function("unseal()");
+    }
+
+    private String ofLinks(String name, List<Integer> links) {
+        return "SELECT "
+                + function(links.stream().map(String::valueOf).collect(Collectors.joining(",", name + "('{", "}')")));
     }
 
     private String function(String call) {

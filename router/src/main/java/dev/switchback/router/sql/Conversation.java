@@ -292,6 +292,7 @@ final class Conversation implements Transactions.Host {
         Kind kind = statement.kind();
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
+        transaction.hasSnapshot |= kind.takesSnapshot();
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.changesSession |= carried.isChangedBy(statement);

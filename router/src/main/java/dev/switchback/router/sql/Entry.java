@@ -66,6 +66,9 @@ public interface Entry {
     /** In {@link Mode#NEW}: whether the old store was still the new one's mirror at some moment after this call. */
     CompletableFuture<Boolean> vouch();
 
+    /** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
+    String outwaitOrphansSql();
+
     /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */
     String sealSql();
 

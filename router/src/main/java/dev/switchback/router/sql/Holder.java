@@ -4,6 +4,7 @@ import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Transaction.Stage;
 import dev.switchback.router.sql.Upstream.Slot;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class Holder {
     private static final String CURRENT_USER = "SELECT current_user::pg_catalog.text";
     private static final String ROLE = "SELECT pg_catalog.current_setting('role')";
     private static final String SET_ROLE = "SELECT pg_catalog.set_config('role', $1, false)";
+    private static final Duration HANG_UP_PATIENCE = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final Transaction transaction;
@@ -102,9 +104,11 @@ final class Holder {
                 _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict), this::letGo));
     }
 
-    /** Closing the connection rolls a held transaction back and leaves its slot, as the resolver expects. */
+    /** The session's end makes the transaction an orphan. That comes first, so that the client's next read waits for the resolver. */
     private void letGo(Throwable silence) {
-        ending.closeUnknown(Errors.of(silence).message());
+        if (!transaction.isGivenUp()) {
+            server.hangUp(new Upstream.Loss(Errors.of(silence), false), HANG_UP_PATIENCE);
+        }
     }
 
     private void finish(Entry.Sealed sealed, Optional<SqlRefusal> refusal) {

@@ -12,6 +12,13 @@ import java.util.function.Consumer;
 final class Opening {
     private Opening() {}
 
+    /** In a transaction of its own, so that the client's takes its snapshot later, and holds up no step meanwhile. */
+    static void outwaitOrphans(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
+        server.run(Slot.BEGIN_APART, "BEGIN ISOLATION LEVEL READ COMMITTED").onFailure(failed);
+        server.run(Slot.ORPHANS, entry.outwaitOrphansSql()).onFailure(failed);
+        server.run(Slot.COMMIT, Ending.COMMIT).onFailure(failed);
+    }
+
     static void send(Block block, Kind first, Upstream server, Entry entry, Consumer<Diagnostic> failed) {
         // A dump would hold up a handoff for hours. The old store can go on serving its snapshot, as the new one
         // cannot.

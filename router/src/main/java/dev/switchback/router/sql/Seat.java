@@ -48,6 +48,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     private boolean hasReadLast;
     private boolean isRestoring;
     private boolean doubted;
+    private volatile @Nullable String backend;
 
     Seat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
         this.loop = loop;
@@ -62,6 +63,11 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
     @Nullable
     Upstream server() {
         return present == null ? null : present.server();
+    }
+
+    /** Names the server's session that it has last entered. Any thread may ask. */
+    Optional<String> backend() {
+        return Optional.ofNullable(backend);
     }
 
     /** Null until the store has been entered. */
@@ -214,6 +220,7 @@ final class Seat implements Upstream.Listener, StoreSearch.Host {
         arriving = null;
         isRestoring = false;
         present = found;
+        backend = found.entry() == null ? null : found.process() + " " + found.startedAt();
         found.server().setServing(true);
         entry = found.entry();
         types.arrive(found.store());

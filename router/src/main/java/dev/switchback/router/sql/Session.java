@@ -110,6 +110,11 @@ final class Session extends ChannelInboundHandlerAdapter implements Seat.Host {
                 : Optional.empty();
     }
 
+    /** Any thread may ask. */
+    Optional<String> backend() {
+        return seat.backend();
+    }
+
     private void advance() {
         if (!closed) {
             conversation.advance();

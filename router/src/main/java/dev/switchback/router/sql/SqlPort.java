@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,13 @@ public final class SqlPort {
         return sessions.all().stream()
                 .flatMap(session -> session.facts().stream())
                 .toList();
+    }
+
+    /** The stores' sessions in which it may have a transaction, named as {@link dev.switchback.protocol.routing.PortBackends} says. */
+    public Set<String> backends() {
+        return sessions.all().stream()
+                .flatMap(session -> session.backend().stream())
+                .collect(Collectors.toSet());
     }
 
     /** For a cancel that reached another router. Completes once the server has had it. */

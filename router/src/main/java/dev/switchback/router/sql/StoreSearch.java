@@ -26,12 +26,15 @@ final class StoreSearch {
     private static final String STARTED_AT =
             "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
+    /** Behind a pooler, the id that comes with the login is the pooler's own. */
+    private static final String PROCESS = "SELECT pg_catalog.pg_backend_pid()::pg_catalog.text";
+
     /**
      * @param entry null if the search was only for a login
      * @param startedAt tells a server that has restarted from one that has not
      */
     record Found(
-            Destination store, Upstream server, @Nullable Entry entry, String startedAt) {}
+            Destination store, Upstream server, @Nullable Entry entry, String startedAt, String process) {}
 
     interface Host {
         /** A store was closed, or the search is about to try another than the session's present one. */
@@ -141,7 +144,7 @@ final class StoreSearch {
         }
         connections.put(store.server(), server);
         if (onlyLogsIn) {
-            succeed(new Found(store, server, null, ""));
+            succeed(new Found(store, server, null, "", ""));
         } else {
             enter(store, server);
         }
@@ -158,6 +161,7 @@ final class StoreSearch {
 
     private void enter(Destination store, Upstream server) {
         Answer started = server.run(STARTED_AT);
+        Answer process = server.run(PROCESS);
         Answer entered = server.run(Wire.encoded(store.enterSql()));
         server.whenQuiet(() -> {
             if (over) {
@@ -171,7 +175,7 @@ final class StoreSearch {
                     host.mayLeave();
                     closed(store, entered.failure());
                 } else {
-                    succeed(new Found(store, server, entry, started.text()));
+                    succeed(new Found(store, server, entry, started.text(), process.text()));
                 }
             } catch (SqlRefusal refusal) {
                 fail(Errors.of(refusal));

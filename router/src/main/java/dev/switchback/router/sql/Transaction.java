@@ -36,6 +36,9 @@ final class Transaction {
     boolean isHeld;
 
     boolean hasRun;
+
+    /** If not, a statement of the port's might take it too early for a SET TRANSACTION or a LOCK. */
+    boolean hasSnapshot;
     /** This request has a statement that takes a snapshot and may well give rows. */
     boolean showsRows;
 

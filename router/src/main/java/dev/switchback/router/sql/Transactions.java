@@ -51,6 +51,7 @@ final class Transactions {
     private int tries;
     private long firstTryNanos;
     private boolean hasLostServer;
+    private boolean hasOutwaitedOrphans;
 
     Transactions(Loop loop, SessionParts parts, Host host) {
         this.loop = loop;
@@ -81,7 +82,7 @@ final class Transactions {
 
     void noteRequestOver() {
         tries = 0;
-        hasLostServer = nextIsBare = runsAgain = false;
+        hasLostServer = hasOutwaitedOrphans = nextIsBare = runsAgain = false;
         endReplay();
     }
 
@@ -105,9 +106,34 @@ final class Transactions {
         Transaction transaction = open;
         if (!bare && transaction.stage == Stage.BARE) {
             transaction.stage = Stage.OPEN;
+            if (entry.mode() == Entry.Mode.NEW) {
+                hasOutwaitedOrphans = true;
+                Opening.outwaitOrphans(server, entry, this::failedAtOrphans);
+            }
             Opening.send(block, kind, server, entry, this::failedAtGate);
+        } else if (entry.mode() == Entry.Mode.NEW && transaction.stage == Stage.OPEN) {
+            outwaitOrphansAgain(transaction, kind);
         }
         return transaction;
+    }
+
+    /** Once for each request, since its client may have heard of an unknown outcome since the last. */
+    private void outwaitOrphansAgain(Transaction transaction, Kind kind) {
+        boolean mayAsk = kind == Kind.READ || (transaction.hasSnapshot && kind.mayTouchRows());
+        if (mayAsk && !hasOutwaitedOrphans && !transaction.server.hasFailed()) {
+            hasOutwaitedOrphans = true;
+            transaction
+                    .server
+                    .run(Slot.ORPHANS, transaction.entry.outwaitOrphansSql())
+                    .onFailure(host::report);
+        }
+    }
+
+    /** To doubt the store is to ask an agent, whose resolver then runs. The function may also have gone with the move. */
+    private void failedAtOrphans(Diagnostic error) {
+        if (error.is(SqlState.QUERY_CANCELED) || !startsOver(true)) {
+            host.report(error);
+        }
     }
 
     /** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */

@@ -18,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.Future;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -35,6 +36,8 @@ final class Upstream extends ChannelInboundHandlerAdapter {
 
     /** The port's statements that come with most transactions, and so stay prepared. */
     enum Slot {
+        BEGIN_APART,
+        ORPHANS,
         BEGIN,
         GATE,
         UNSETTLED,
@@ -84,6 +87,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private boolean hurried;
     private boolean serving;
     private boolean dropped;
+    private Loss ifClosed = Loss.SILENT;
 
     Upstream(Loop loop, Memory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
@@ -291,6 +295,14 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         var _ = channel.close();
     }
 
+    /** Has the server close it, which that does once the session has ended. Only then is it lost, or after this long. */
+    void hangUp(Loss loss, Duration patience) {
+        ifClosed = loss;
+        Wire.writeEmpty(out(), Frontend.TERMINATE);
+        flush();
+        var _ = loop.after(patience, () -> cut(loss));
+    }
+
     /** Gives it up as lost. */
     void cut(Loss loss) {
         if (!dropped) {
@@ -377,7 +389,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        loop.run(() -> cut(Loss.SILENT));
+        loop.run(() -> cut(ifClosed));
     }
 
     @Override

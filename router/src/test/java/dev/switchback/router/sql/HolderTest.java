@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After cutover, the new store commits only what the old one has taken. */
 class HolderTest extends PortFixture {
     private static final String WRITE = "INSERT INTO notes VALUES (1)";
+    private static final String AT_THE_ORPHAN =
+            "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'";
     private static final Optional<SqlRefusal> NO = Optional.of(new SqlRefusal("23503", "the old store refuses it"));
 
     @BeforeEach
@@ -87,6 +89,30 @@ class HolderTest extends PortFixture {
             assertThat(client.read()).isEqualTo("E:08007 closed");
         }
         store.execute("ROLLBACK PREPARED '" + prepared().getFirst() + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ",
+                "BEGIN; SET LOCAL jit = off",
+                "BEGIN; SELECT 1"
+            })
+    void aReadShowsTheOrphanThatItHasWaitedFor(String before) throws Exception {
+        try (RawClient client = client()) {
+            client.ask(before);
+            router.outwaitOrphansSql = "SELECT pg_advisory_xact_lock_shared(5)";
+            store.execute(
+                    "BEGIN; SELECT pg_advisory_xact_lock(5); " + WRITE + "; PREPARE TRANSACTION '" + store.name + "'");
+            try {
+                client.send(query("SELECT count(*) FROM notes"));
+                await(() -> !store.texts(AT_THE_ORPHAN).isEmpty());
+            } finally {
+                store.execute("COMMIT PREPARED '" + store.name + "'");
+            }
+            assertThat(client.read()).contains("D:1");
+        }
     }
 
     @Test

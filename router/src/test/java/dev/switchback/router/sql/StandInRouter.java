@@ -21,6 +21,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
+    volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
     private final Map<String, BlockingQueue<CompletableFuture<Object>>> held = new ConcurrentHashMap<>();
@@ -185,6 +186,11 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         @Override
         public CompletableFuture<Boolean> vouch() {
             return call("vouch", true);
+        }
+
+        @Override
+        public String outwaitOrphansSql() {
+            return outwaitOrphansSql;
         }
 
         @Override

@@ -24,7 +24,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
 
     @Override
     public Answers read(List<Operation> gets) {
-        Disk disk = enter();
+        Disk disk = enter(gets);
         List<DataReply> replies = new ArrayList<>();
         Set<Integer> unsettled = new TreeSet<>();
         for (Operation get : gets) {
@@ -50,7 +50,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
     }
 
     private Answers writeEach(List<Operation> writes) {
-        enter();
+        enter(writes);
         writes.stream().filter(write -> !isStale(write)).forEach(this::requireFit);
         List<DataReply> replies = new ArrayList<>();
         for (Operation write : writes) {
@@ -94,7 +94,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
     }
 
     private Answers writeAll(List<Operation> writes) {
-        enter();
+        enter(writes);
         if (writes.stream().anyMatch(this::isStale)) {
             return new Answers(List.of(stale()), mirrored(writes, Set.of()));
         }
@@ -108,6 +108,7 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
     @Override
     public Answers list(ListRequest request) {
         Disk disk = enter();
+        server.transactions.requireNoOrphan(request.shard());
         if (disk.move == null
                 && !disk.fences.stream().map(Route::epoch).toList().equals(request.epochs())) {
             return new Answers(List.of(stale()), null);
@@ -130,6 +131,15 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
                                         .toList()
                                         .equals(request.epochs()));
         return new Answers(List.of(new DataReply.Served(page)), alone ? null : new Answers.Mirrored(Set.of()));
+    }
+
+    private Disk enter(List<Operation> operations) {
+        Disk disk = enter();
+        if (disk.move != null) {
+            server.transactions.requireNoOrphan(
+                    disk.move.linkOf(Items.id(operations.getFirst().key())));
+        }
+        return disk;
     }
 
     private Disk enter() {

@@ -8,9 +8,11 @@ import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ final class MemoryTransactions {
     private final MemoryServer server;
     private final List<Disk.SealedWrite> held = new ArrayList<>();
     private final List<Disk.SealedWrite> lost = new ArrayList<>();
+    private final Set<Long> inHand = new HashSet<>();
     private int restarts;
 
     /** The writes of the transaction that is running, if that is to be sealed. */
@@ -107,6 +110,20 @@ final class MemoryTransactions {
         }
     }
 
+    /** Before an agent's call that answers a client. */
+    void requireNoOrphan(int number) {
+        Disk disk = server.disk;
+        Disk.Link link = disk.move == null ? null : disk.move.links.get(number);
+        if (link != null
+                && disk.isValid(link)
+                && !link.alone()
+                && link.fences.stream().anyMatch(fence -> fence.authority)
+                && (!lost(number).isEmpty()
+                        || link.prepared.stream().anyMatch(write -> !inHand.contains(write.id())))) {
+            throw contended("an earlier commit is in doubt");
+        }
+    }
+
     /** As a step does that changes a fence. */
     void lockFences() {
         if (holdFences()) {
@@ -119,6 +136,7 @@ final class MemoryTransactions {
     }
 
     void endSession(long id) {
+        inHand.remove(id);
         take(held, id).ifPresent(lost::add);
     }
 
@@ -163,6 +181,7 @@ final class MemoryTransactions {
                 new Disk.SealedWrite(side.number(), link.admittedAt, server.nextTransaction(), cargo.items(), place);
         List<Disk.SealedWrite> among = prepares ? link.prepared : held;
         among.add(write);
+        inHand.add(write.id());
         return new Session(write, cargo, among);
     }
 

@@ -69,6 +69,9 @@ public interface StoreDriver extends AutoCloseable {
     /** From now on, a call whose reply turns out to be large is shed, with nothing applied, unless there is room for it. */
     void shedLargeRepliesUnless(BooleanSupplier room);
 
+    /** From now on it ends a transaction of the SQL port that a step waits for, if its router stays silent. */
+    void endSessionsUnlessClaimed(PortClaims routers);
+
     @Override
     void close();
 }

@@ -14,6 +14,7 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Link;
@@ -22,6 +23,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
@@ -83,6 +85,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
+    private volatile PortClaims claims = _ -> PortBackends.NONE;
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
     private final Pulses pulses = new Pulses();
 
@@ -197,6 +200,11 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public void shedLargeRepliesUnless(BooleanSupplier room) {
         ReplyLimit.shedUnless(room);
+    }
+
+    @Override
+    public void endSessionsUnlessClaimed(PortClaims routers) {
+        claims = routers;
     }
 
     @Override
@@ -430,7 +438,8 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     private Server server(StoreSpec store, int shard) {
-        return servers.computeIfAbsent(store.shards().get(shard), Server::new);
+        return servers.computeIfAbsent(
+                store.shards().get(shard), url -> new Server(url, backends -> claims.unclaimed(backends)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
@@ -15,9 +16,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -47,6 +50,31 @@ class GateTest {
                     .satisfies(note ->
                             assertThat(note.at("/ticket/parts/0/epochs")).hasSize(16));
             assertThat(port.begin().run("TABLE people; COMMIT").notes()).isEmpty();
+        }
+    }
+
+    @Test
+    void aCutoverEndsTheTransactionThatNoRouterClaimsAndWaitsForTheOthers() throws Exception {
+        try (MoveRig rig = new MoveRig(SCHEMA + "; GRANT ALL ON people TO clerk", PEOPLE)
+                        .start()
+                        .fill();
+                PortSession ofPausedRouter = new PortSession(rig.old.connectClerk(), "main", Fixtures.DATASET);
+                PortSession thinking = new PortSession(rig.old, "main")) {
+            String paused = ofPausedRouter
+                    .begin()
+                    .run("UPDATE people SET n = 1 WHERE id = 1")
+                    .text("SELECT pg_backend_pid()");
+            thinking.begin().run("UPDATE people SET n = 2 WHERE id = 2");
+            rig.driver.endSessionsUnlessClaimed(asked -> new PortBackends(asked.names().stream()
+                    .filter(name -> name.startsWith(paused + " "))
+                    .collect(Collectors.toSet())));
+
+            Future<?> cutover = CompletableFuture.runAsync(rig::cutOver, Thread::startVirtualThread);
+            thinking.run("SET lock_timeout = '2min'; UPDATE people SET n = n + 2 WHERE id = 1; COMMIT");
+            cutover.get();
+
+            assertThat(rig.next.getFirst().texts("SELECT n FROM people ORDER BY id"))
+                    .containsExactly("2", "2", "0");
         }
     }
 

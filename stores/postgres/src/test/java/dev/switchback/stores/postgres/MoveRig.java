@@ -74,7 +74,7 @@ final class MoveRig implements AutoCloseable {
     final Database old;
     final List<Database> next = new ArrayList<>();
     private final List<Database> oldShards = new ArrayList<>();
-    private final PostgresDriver driver = new PostgresDriver();
+    final PostgresDriver driver = new PostgresDriver();
     private LoneAgent agent = new LoneAgent(driver);
     private StoreSpec store;
     private Slicing slicing;

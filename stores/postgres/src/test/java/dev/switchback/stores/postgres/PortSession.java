@@ -24,7 +24,11 @@ final class PortSession implements AutoCloseable {
     }
 
     PortSession(Database database, String store, String dataset) throws SQLException {
-        this.connection = database.connectApplication();
+        this(database.connectApplication(), store, dataset);
+    }
+
+    PortSession(Connection connection, String store, String dataset) throws SQLException {
+        this.connection = connection;
         this.dataset = dataset;
         this.store = store;
         run("SET switchback.port = on; SET switchback.dataset = '" + dataset + "'; SET client_min_messages = error");

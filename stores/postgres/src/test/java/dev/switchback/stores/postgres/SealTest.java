@@ -2,10 +2,14 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Verdict;
+import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Seals.State;
 import dev.switchback.stores.api.Seals.Unfinished;
@@ -14,16 +18,20 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** The commit after cutover, step by step. The agent is stopped, so the test is both holder and resolver. */
 class SealTest {
     private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
     private static final String BALANCES = "SELECT balance FROM accounts ORDER BY id";
+
+    private static final String OUTWAIT_ORPHANS = NAMES.fill("SELECT ${sql}.outwait_orphans('{0}')");
 
     private MoveRig rig;
     private Database next;
@@ -157,6 +165,60 @@ class SealTest {
         commit("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
         assertBothHold("6", "0", "0");
         assertThat(seals.look().rolledForward()).isOne();
+    }
+
+    @Test
+    void nobodyReadsPastALostCommit() throws SQLException {
+        try (HeldSession session =
+                begin("UPDATE accounts SET balance = 5 WHERE id = 1").seal()) {
+            session.run("SET LOCAL idle_in_transaction_session_timeout = 0");
+            assertReads("0");
+        }
+        assertReadsAreHeldBack();
+        seals.release(seals.look().transactions().getFirst(), false);
+        assertReads("0");
+
+        Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id = 1");
+        rollForward(lost);
+        seals.release(lost, true);
+        assertReads("5");
+    }
+
+    @Test
+    void norPastAPreparedOneWhoseHolderHasGone() throws SQLException {
+        Connection holder = next.connectClerk();
+        int pid = holder.unwrap(PGConnection.class).getBackendPID();
+        try (HeldSession session =
+                rig.begin(holder, "UPDATE accounts SET balance = 5; INSERT INTO letters VALUES ('paid')")) {
+            session.seal().land();
+        }
+        String lingers = "SELECT pg_sleep(0.01) FROM pg_stat_activity WHERE pid = " + pid;
+        while (!next.texts(lingers).isEmpty()) {
+            Thread.onSpinWait();
+        }
+        try {
+            assertReadsAreHeldBack();
+        } finally {
+            seals.finish(seals.look().transactions().getFirst(), true);
+        }
+        assertReads("5");
+    }
+
+    @Test
+    void aSessionsFirstTemporaryTableIsNoOtherTable() throws SQLException {
+        // Only a session that inherits an earlier one's temporary schema locks it, and the server picks which does.
+        for (boolean inherited = false; !inherited; ) {
+            Connection connection = next.connectClerk();
+            try (HeldSession session = rig.begin(connection, "CREATE TEMPORARY TABLE staged () ON COMMIT DROP")) {
+                inherited = !next.texts("SELECT 1 FROM pg_locks WHERE classid = 'pg_namespace'::regclass"
+                                + " AND mode = 'AccessExclusiveLock' AND pid = "
+                                + connection.unwrap(PGConnection.class).getBackendPID())
+                        .isEmpty();
+                session.run("UPDATE accounts SET balance = 5").commit();
+                assertThat(session.isPrepared()).isFalse();
+            }
+        }
+        assertBothHold("5", "5", "5");
     }
 
     @Test
@@ -360,6 +422,35 @@ class SealTest {
 
         assertThat(rig.old.texts(NAMES.fill("SELECT xid FROM ${move}.decisions")))
                 .containsExactly("1");
+    }
+
+    private void assertReadsAreHeldBack() {
+        for (ThrowingCallable routed : List.<ThrowingCallable>of(
+                () -> authority().read(onAccount(Operation.Kind.GET, "1")),
+                () -> authority().write(onAccount(Operation.Kind.DELETE, "99"), Duration.ofSeconds(1)))) {
+            assertThatThrownBy(routed).hasMessageContaining("an earlier commit is in doubt");
+        }
+        assertFails("40001", () -> begin(OUTWAIT_ORPHANS));
+    }
+
+    private void assertReads(String balance) throws SQLException {
+        assertThat(authority()
+                        .read(onAccount(Operation.Kind.GET, "1"))
+                        .replies()
+                        .getFirst())
+                .isInstanceOfSatisfying(
+                        DataReply.Served.class,
+                        served ->
+                                assertThat(served.results().getFirst().record()).contains("\"balance\":" + balance));
+        begin(OUTWAIT_ORPHANS).close();
+    }
+
+    private Authority authority() {
+        return rig.holding(_ -> fail("nothing is written"));
+    }
+
+    private List<Operation> onAccount(Operation.Kind kind, String id) {
+        return List.of(new Operation(kind, List.of(id), seals.look().epochs().getFirst(), null, null, null));
     }
 
     private HeldSession begin(String sql) throws SQLException {

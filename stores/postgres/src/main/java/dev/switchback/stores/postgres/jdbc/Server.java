@@ -4,8 +4,11 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.SQLExceptionOverride;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import java.net.SocketTimeoutException;
@@ -55,6 +58,7 @@ public final class Server implements AutoCloseable {
     private final Pool background;
     private final Pings pings;
     private final SilentSessions silentSessions;
+    private final UnclaimedSessions unclaimedSessions;
     private final LostCalls lostCalls;
     private final Foothold foothold;
     private final WorkQueue looks;
@@ -73,6 +77,10 @@ public final class Server implements AutoCloseable {
     private final Map<PGConnection, SessionSettings> confirmed = Collections.synchronizedMap(new WeakHashMap<>());
 
     public Server(String url) {
+        this(url, _ -> PortBackends.NONE);
+    }
+
+    public Server(String url, PortClaims routers) {
         place = null;
         standstill = new Standstill();
         byPlace = new ConcurrentHashMap<>();
@@ -89,6 +97,7 @@ public final class Server implements AutoCloseable {
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         silentSessions = new SilentSessions(this::briefUnconfirmed);
+        unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
         foothold = new Foothold(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
     }
@@ -102,6 +111,7 @@ public final class Server implements AutoCloseable {
         background = whole.background;
         pings = whole.pings;
         silentSessions = whole.silentSessions;
+        unclaimedSessions = whole.unclaimedSessions;
         lostCalls = whole.lostCalls;
         foothold = whole.foothold;
         looks = whole.looks;
@@ -427,6 +437,11 @@ public final class Server implements AutoCloseable {
                     ? SQLExceptionOverride.Override.MUST_EVICT
                     : SQLExceptionOverride.Override.CONTINUE_EVICT;
         }
+    }
+
+    /** To be called again and again, for as long as a step waits for these. */
+    public void noteAwaited(List<Holder> holders) {
+        unclaimedSessions.noteAwaited(holders);
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class Session implements AutoCloseable {
     private final OtherMoves otherMoves = new OtherMoves();
     private ConfirmedReads.@Nullable Seen seen;
     private @Nullable Envelope envelope;
+    private String condition = "";
     private boolean began;
     private boolean watchesRoom;
     private boolean keepsItsPlace;
@@ -97,6 +98,11 @@ public final class Session implements AutoCloseable {
     /** The next {@link #query} begins a transaction, as {@link #begin} does, and goes out in this. */
     public void enclose(Envelope next) {
         envelope = next;
+    }
+
+    /** The next {@link #query} goes out behind this one, and is not run if this one fails. */
+    public void require(String query) {
+        condition = query + ";\n";
     }
 
     /** For statements that end the transaction in their own way. */
@@ -165,11 +171,19 @@ public final class Session implements AutoCloseable {
     public <T> List<T> query(String sql, Row<T> reader, @Nullable Object... parameters) {
         Envelope around = envelope;
         envelope = null;
+        String first = condition;
+        condition = "";
         if (around == null) {
-            return query(sql, parameters, statement -> readAll(resultOf(sql, statement), reader));
+            return query(first + sql, parameters, statement -> {
+                if (!first.isEmpty()) {
+                    statement.getMoreResults();
+                }
+                return readAll(resultOf(sql, statement), reader);
+            });
         }
         began = true;
-        return query(opening("") + around.first() + ";\n" + sql + ";\n" + around.last(), parameters, statement -> {
+        String enclosed = opening("") + first + around.first() + ";\n" + sql + ";\n" + around.last();
+        return query(enclosed, parameters, statement -> {
             List<ResultSet> results = new ArrayList<>();
             while (statement.getMoreResults(Statement.KEEP_CURRENT_RESULT) || statement.getUpdateCount() >= 0) {
                 Optional.ofNullable(statement.getResultSet()).ifPresent(results::add);

@@ -28,6 +28,7 @@ public final class Sealing implements Ending {
     private final String begin;
     private final String seal;
     private final String unseal;
+    private final String noOrphan;
 
     public Sealing(Names names, int link, Committer committer) {
         this.committer = committer;
@@ -35,6 +36,14 @@ public final class Sealing implements Ending {
         begin = scope.render("move/move_seal#begin_held");
         seal = scope.render("move/move_seal#seal_held");
         unseal = scope.fill("SELECT ${code}.unseal(); ROLLBACK");
+        noOrphan = scope.fill("SELECT ${code}.require_no_orphan(${link})");
+    }
+
+    @Override
+    public <T> T answering(Session session, Supplier<T> call) {
+        session.require(noOrphan);
+        // Nothing is sealed under an earlier release's functions, or once the move's have gone.
+        return Errors.unlessUndefined(true, call, call);
     }
 
     @Override
@@ -54,9 +63,25 @@ public final class Sealing implements Ending {
                 session.execute("SET LOCAL client_min_messages = warning; PREPARE TRANSACTION "
                         + Sql.literal(transaction.preparedAs()) + "; BEGIN");
             }
-            committer.commit(transaction);
+            try {
+                committer.commit(transaction);
+            } catch (StoreException e) {
+                if (e.kind() == StoreException.Kind.LOST && transaction.preparedAs() != null) {
+                    leaveToResolver(session, e);
+                }
+                throw e;
+            }
         }
         return answer;
+    }
+
+    /** A prepared transaction is an orphan once its holder's session has ended. */
+    private static void leaveToResolver(Session session, StoreException why) {
+        try {
+            session.execute("SELECT pg_terminate_backend(pg_backend_pid())");
+        } catch (StoreException ended) {
+            why.addSuppressed(ended);
+        }
     }
 
     private Transaction read(Session session, ResultSet row) throws SQLException {

@@ -272,7 +272,7 @@ final class PostgresAuthority implements Authority {
         Session session = sessions.get();
         T answer;
         try (session) {
-            answer = standstill.call(() -> work.apply(session));
+            answer = standstill.call(() -> ending.answering(session, () -> work.apply(session)));
             session.awaitOtherMoves();
         } catch (StoreException e) {
             if (e.code().equals(Errors.OPERATION_REFUSED)) {

@@ -116,6 +116,7 @@ public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending
 
     @Override
     public List<Holder> stillRunning(List<Holder> holders) {
+        site.server().noteAwaited(holders);
         try (Session session = site.server().brief()) {
             List<String> running = session.texts("SELECT DISTINCT virtualtransaction FROM pg_locks");
             return holders.stream()

@@ -211,7 +211,27 @@ BEGIN
   END IF;
   PERFORM ${code}.require_current(_gaps);
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit TO PUBLIC;
+
+-- Goes ahead of a statement that reads. One snapshot cannot come to show more, and a writer may hold a row that the
+-- resolver needs, so neither waits.
+CREATE OR REPLACE FUNCTION ${sql}.outwait_orphans(_links integer[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $switchback$
+DECLARE
+  _link integer;
+BEGIN
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    RETURN;
+  END IF;
+  FOREACH _link IN ARRAY _links LOOP
+    WHILE ${code}.has_orphan(_link) LOOP
+      IF clock_timestamp() > statement_timestamp() + interval '3 s' THEN
+        PERFORM ${code}.require_no_orphan(_link);
+      END IF;
+      PERFORM ${code}.require_current(${code}.gaps(_link)), pg_sleep(0.01);
+    END LOOP;
+  END LOOP;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit, ${sql}.outwait_orphans TO PUBLIC;
 
 -- name: begin_held
 SELECT ${code}.begin_held(${link})

@@ -90,10 +90,68 @@ BEGIN
   WHERE ${code}.slot(_link, n) IS NOT NULL;
 END $switchback$;
 
+-- The name has the holder's process, which a prepared transaction outlives.
 CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
 LANGUAGE sql STABLE AS $switchback$
-  SELECT concat(${preparedPrefix}, _link, ':', _run, ':', _xid)
+  SELECT concat(${preparedPrefix}, _link, ':', pg_backend_pid(), ':', _run, ':', _xid)
 $switchback$;
+
+-- It reads no view, which pg_dump forbids in its session.
+CREATE FUNCTION ${code}.prepared(_link integer)
+RETURNS TABLE (gid text, owner name, holder integer, run bigint, xid bigint, millis bigint)
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN QUERY
+    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', -3)::integer, split_part(p.gid, ':', -2)::bigint,
+           split_part(p.gid, ':', -1)::bigint, (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint
+    FROM pg_prepared_xact() p
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}$'
+      AND starts_with(p.gid, concat(${preparedPrefix}, _link, ':'));
+END $switchback$;
+
+-- Whether a sealed transaction has lost its holder. Its client may have heard that the outcome is unknown, so the link
+-- answers nobody until the resolver has finished it. The statement that reads must take its snapshot after this.
+CREATE FUNCTION ${code}.has_orphan(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _xid bigint;
+  _preparing boolean := false;
+BEGIN
+  IF NOT EXISTS (
+    SELECT FROM ${move}.fences f
+    WHERE slice BETWEEN _link * ${buckets} AND (_link + 1) * ${buckets} - 1 AND authority AND NOT alone
+      AND f.boot = (SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()))
+  THEN
+    RETURN false;
+  END IF;
+  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
+    _xid := ${code}.in_slot(_link, _number);
+    IF ${code}.is_lost(_xid) THEN
+      RETURN true;
+    ELSIF _xid < 0 AND NOT _preparing THEN
+      _preparing := pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
+    END IF;
+  END LOOP;
+  RETURN CASE WHEN _preparing THEN ${code}.has_prepared_orphan(_link) ELSE false END;
+END $switchback$;
+
+-- A holder that is paused counts as lost when a held transaction's would. The list of sessions is read second, and
+-- afresh, or it might lack a holder that has just connected.
+CREATE FUNCTION ${code}.has_prepared_orphan(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN EXISTS (SELECT FROM ${code}.prepared(_link)
+                 WHERE millis > ${holdMillis} OR NOT EXISTS (SELECT FROM pg_stat_get_activity(holder)));
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_no_orphan(_link integer) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $switchback$
+BEGIN
+  IF ${code}.has_orphan(_link) THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
+      HINT = 'Retry the transaction.';
+  END IF;
+END $switchback$;
 
 -- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction
 -- goes from its slot to the prepared ones, so they are read in that order.
@@ -110,11 +168,7 @@ BEGIN
     _xids := ARRAY(SELECT ${code}.in_slot(_link, n) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n);
   END IF;
   RETURN QUERY
-    WITH prepared AS (
-      SELECT split_part(gid, ':', -2)::bigint AS run, split_part(gid, ':', -1)::bigint AS xid,
-             (extract(epoch FROM clock_timestamp() - prepared) * 1000)::bigint AS millis
-      FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^[^:]*:[^:]*(:\d{1,18}){3}$'
-        AND starts_with(gid, concat(${preparedPrefix}, _link, ':'))),
+    WITH prepared AS (SELECT * FROM ${code}.prepared(_link)),
     slotted AS MATERIALIZED (
       SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
       WHERE s.xid <> 0)
@@ -203,5 +257,4 @@ FROM ${move}.links l WHERE link = ?
 concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT token FROM ${code}.running))
 
 -- name: preparer
-SELECT gid, quote_ident(owner) FROM pg_prepared_xacts
-WHERE gid = ${code}.prepared_name(?, ?, ?) AND ${runOfServer} = ?
+SELECT gid, quote_ident(owner) FROM ${code}.prepared(?) WHERE (run, xid) = (?, ?) AND ${runOfServer} = ?
