@@ -13,10 +13,21 @@ class PortGatesIT extends PortScenario {
     private static final String COUNT = "UPDATE tally SET n = n + 1";
 
     @Test
+    void aPausedRoutersTransactionHoldsUpNoCutover() {
+        adoptTally();
+        startMove();
+        closedAtTheEnd(new SqlSession(port(), 0)).run("BEGIN; " + COUNT);
+        cluster.freeze("router-0");
+
+        run("cutover");
+
+        assertThat(textsIn(Side.NEW, "SELECT n FROM tally")).containsExactly("0");
+        cluster.thaw("router-0");
+    }
+
+    @Test
     void startWaitsForDirectWritersAndCutoverForSessions() throws SQLException {
-        adopt(
-                "CREATE TABLE tally (id integer PRIMARY KEY, n integer); INSERT INTO tally VALUES (1, 0)",
-                "{tally: {record_key: [id]}}");
+        adoptTally();
         SqlSession nightly = session(Side.OLD);
         nightly.run("SET application_name = nightly; " + COUNT);
         String plan = MoveScenario.byDefaults(migration, DATASET);
@@ -41,5 +52,11 @@ class PortGatesIT extends PortScenario {
         cluster.asSuperuser(Side.NEW.store).execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'secret'");
         run("cutover");
         assertThat(ofClerk.text("SELECT current_user")).isEqualTo(clerk);
+    }
+
+    private void adoptTally() {
+        adopt(
+                "CREATE TABLE tally (id integer PRIMARY KEY, n integer); INSERT INTO tally VALUES (1, 0)",
+                "{tally: {record_key: [id]}}");
     }
 }

@@ -163,6 +163,19 @@ class HolderTest extends PortFixture {
     }
 
     @Test
+    void thePortClaimsTheSessionThatHasItsTransaction() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; " + WRITE);
+
+            assertThat(port.backends())
+                    .containsExactlyElementsOf(store.texts("""
+        SELECT concat(pid, ' ', extract(epoch FROM pg_postmaster_start_time()))
+        FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'"""))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void theClientCannotReadThePass() {
         try (RawClient client = client()) {
             client.ask("SELECT 1");
