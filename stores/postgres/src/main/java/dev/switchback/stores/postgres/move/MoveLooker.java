@@ -213,6 +213,9 @@ record MoveLooker(Site site, Move move, int link) {
         List<Blocker> all = new ArrayList<>(faults);
         Keyless.fault(session, site.names()).ifPresent(all::add);
         new DefaultGrants(session, site.names(), move).fault().ifPresent(all::add);
+        if (awaitsCutover(seen)) {
+            all.addAll(new UnplannedTriggers(session, site.names(), move).faults());
+        }
         if (seen.subscribes()) {
             all.addAll(Subscriptions.inTheWay(session, site.names()));
         }

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
@@ -55,15 +54,6 @@ record Crossings(Remarks remarks) {
                 "the " + trigger.label() + " uses " + String.join(", ", tables)
                         + ", which the new store will not have. It is not carried over, and ends at contract",
                 "until then it fires in the old store for writes to either store, and must not change the row; move its work into the application");
-    }
-
-    static ProblemException triggerByDepth(Attachment trigger, Attachment key) {
-        return ProblemException.refused(
-                "unsupported_table",
-                "the " + trigger.label()
-                        + " reads pg_trigger_depth(), which from cutover until contract is higher for the rows that the "
-                        + key.label() + " changes",
-                "guard it by a setting or by its row's values instead, or drop that key's action for the move");
     }
 
     /** What stays and depends on the moving tables, or names them. */

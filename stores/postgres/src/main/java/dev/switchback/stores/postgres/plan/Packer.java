@@ -9,28 +9,21 @@ import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.TriggerDepth;
 import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides what goes to the new store, and when, and says what does not. */
 final class Packer {
-    private static final Pattern AFTER = Pattern.compile(" AFTER (.*?) ON ");
-
-    private record Change(String table, String event) {}
-
     private static final String LEFT = "not_carried";
     private static final String KEYS_OF_A_GROUP =
             "The new store gets the foreign keys at contract. Until then the old store"
@@ -87,7 +80,8 @@ final class Packer {
                 .forEach(this::place);
         attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
         refusals.throwIfAny();
-        atContract.stream().filter(Attachment::cascades).forEach(this::requireNoTriggerByDepth);
+        TriggerDepth depth = new TriggerDepth(definitions, beforeCopy);
+        atContract.forEach(key -> Refusals.throwIfAny(depth.underKey(key.label(), key.table(), key.sql())));
         // A foreign key needs only its tables and their keys.
         Stream.of(beforeCopy, afterCopy, atContract)
                 .flatMap(List::stream)
@@ -187,35 +181,6 @@ final class Packer {
                 remarks.warn(doubt.code(), doubt.message(), doubt.next());
             }
         });
-    }
-
-    /** Until contract a trigger of ours runs the key's action, and so the AFTER triggers of the rows that it writes fire one level deeper. */
-    private void requireNoTriggerByDepth(Attachment key) {
-        Set<Change> changes = new HashSet<>();
-        Stream.of("DELETE", "UPDATE").forEach(event -> follow(key, event, changes));
-        for (Attachment trigger : beforeCopy) {
-            Matcher events = AFTER.matcher(SqlText.keywordsOnly(trigger.sql()));
-            if (trigger.kind() == Attachment.Kind.TRIGGER
-                    && events.find()
-                    && changes.stream()
-                            .anyMatch(change -> change.table().equals(trigger.table())
-                                    && events.group(1).contains(change.event()))
-                    && TriggerText.of(definitions, trigger).names(Set.of("pg_trigger_depth"))) {
-                throw Crossings.triggerByDepth(trigger, key);
-            }
-        }
-    }
-
-    /** Adds what the key's action does upon that event in its parent, and what follows from it within records. */
-    private void follow(Attachment key, String event, Set<Change> changes) {
-        String words = SqlText.keywordsOnly(key.sql());
-        boolean cascades = words.contains(" ON " + event + " CASCADE");
-        Change change = new Change(key.table(), cascades ? event : "UPDATE");
-        if ((cascades || words.contains(" ON " + event + " SET ")) && changes.add(change)) {
-            beforeCopy.stream()
-                    .filter(each -> change.table().equals(each.parent()))
-                    .forEach(each -> follow(each, change.event(), changes));
-        }
     }
 
     private void placeIndex(Attachment index) {

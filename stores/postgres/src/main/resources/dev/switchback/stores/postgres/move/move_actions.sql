@@ -59,3 +59,12 @@ DELETE FROM ${child} t WHERE (${columns}) = (${oldValues})
 
 -- name: update
 UPDATE ${child} t SET ${assignments} WHERE (${columns}) = (${oldValues})
+
+-- name: is_mentioned
+-- Whether a function of the user's may call it.
+SELECT EXISTS (SELECT FROM pg_proc WHERE oid >= 16384
+                 AND CASE WHEN pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+                          THEN strpos(lower(prosrc), ?) > 0 END)
+
+-- name: is_amended
+SELECT EXISTS (SELECT FROM ${code}.carried WHERE (holder, kind, name) = (?, 'constraint', (parse_ident(?))[1]))
