@@ -170,9 +170,75 @@ class AddedValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aDroppedColumnsValuesReachNoNamesakeAtAmend(boolean inOld, boolean addedInBoth) throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database first = inOld ? rig.old : rig.cutOver().next.getFirst();
+            first.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            first.alter("ALTER TABLE boxes DROP colour");
+            Database second = inOld ? rig.verify().cutOver().next.getFirst() : rig.rollBack().old;
+
+            second.alter("ALTER TABLE boxes ADD colour text");
+            first.alter(addedInBoth ? "ALTER TABLE boxes ADD colour text" : "");
+
+            assertThat(rig.amend().records().toString()).contains("colour").doesNotContain("red");
+        }
+    }
+
+    @Test
+    void norAtARestoreWhileThoseOfAnotherColumnComeBack() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text, ADD shade text");
+            Database.Backup backup = rig.backUp(rig.old);
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red', shade = 'dark' WHERE id = 1"));
+
+            rig.restore(backup.writtenAtOnce("ALTER TABLE boxes DROP colour, ADD colour text"));
+
+            assertThat(rig.old.texts(ROWS)).contains("(1,0,dark,)");
+        }
+    }
+
+    @Test
+    void aFreshCopyHasThem() throws SQLException {
+        try (MoveRig rig = started()) {
+            Database.Backup empty = rig.backUp(rig.next.getFirst());
+            rig.fill().old.alter(ADD);
+            Database.Backup unwritten = rig.backUp(rig.old);
+            Rig.served(rig.wrapped(WRITE));
+            var written = rig.old.texts(ROWS);
+
+            rig.restore(empty);
+            rig.fill().restore(unwritten);
+
+            assertThat(rig.old.texts(ROWS)).isEqualTo(written);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, NOT NULL", "false, NOT NULL", "true, CHECK (VALUE IS NOT NULL)"})
+    void aLostRowComesBackThoughItsColumnsDomainTakesNoNull(boolean inOld, String rule) throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database store = inOld ? rig.old : rig.cutOver().next.getFirst();
+            store.alter("CREATE DOMAIN hue AS text " + rule + ";" + ADD_AS_DJANGO_DOES.replace("text NOT NULL", "hue"));
+            Database.Backup backup = rig.backUp(store);
+            Rig.served(rig.wrapped(INSERT));
+            var written = store.texts(ROWS);
+
+            rig.restore(backup);
+
+            assertThat(store.texts(ROWS)).isEqualTo(written);
+            assertThatThrownBy(() -> store.alter("INSERT INTO boxes VALUES (5, 0)"))
+                    .hasMessageContaining("domain hue");
+        }
+    }
+
     private static MoveRig moving() throws SQLException {
-        return new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}"))
-                .start()
-                .fill();
+        return started().fill();
+    }
+
+    private static MoveRig started() throws SQLException {
+        return new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}")).start();
     }
 }

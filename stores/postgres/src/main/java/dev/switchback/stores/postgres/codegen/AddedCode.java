@@ -7,7 +7,9 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.model.Move;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Fills in move_added.sql, which gives the values in an added column their second copy before {@code amend}. */
@@ -16,7 +18,7 @@ public record AddedCode(Blueprint blueprint) {
     private static final int RECORDS_AT_ONCE = 200;
 
     /** For a store that has just been given an amendment's columns. An earlier release's functions have kept nothing. */
-    public static void takeUpKeptValues(Session session, Names names) {
+    public static void takeUpKeptValues(Session session, Names names, List<String> droppedColumns) {
         if (!session.hasRelation(names.code() + ".added_columns")) {
             return;
         }
@@ -26,14 +28,26 @@ public record AddedCode(Blueprint blueprint) {
             last = session.query(
                             takeUp,
                             row -> Optional.ofNullable(Parcels.texts(row, 1)),
-                            Parcels.parameters(last.orElse(null), RECORDS_AT_ONCE))
+                            Parcels.parameters(last.orElse(null), RECORDS_AT_ONCE, droppedColumns))
                     .getFirst();
         } while (last.isPresent());
     }
 
+    /** The origins of the columns that this shard of a move has dropped from the dataset's tables. */
+    public static List<String> droppedColumns(Session session, Names names, boolean isOld, int shard) {
+        return session.texts(withOrigin(names.scope(), isOld, shard).get("droppedColumns"));
+    }
+
+    private static Scope withOrigin(Scope scope, boolean isOld, int shard) {
+        String server = Sql.literal((isOld ? "old " : "new ") + shard);
+        Scope withOrigin = scope.with("origin", scope.with("server", server).render(TEMPLATES + "origin"));
+        return withOrigin.with("droppedColumns", withOrigin.render(TEMPLATES + "dropped_columns"));
+    }
+
     String functions(Scope scope) {
         Keys keys = blueprint.keys();
-        return StoreCode.storing(scope)
+        Move move = Objects.requireNonNull(blueprint.move());
+        return withOrigin(StoreCode.storing(scope), move.isOld(), move.shard())
                 .with(
                         "knownColumns",
                         Sql.list(

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.postgres.catalog.Field;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param carried those of them that a move's new store is given
  * @param record in a move, takes the place of {@link Transplant#record}
  * @param fields and this of {@link Transplant#fields}
+ * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name
  */
 public record Alteration(
         int format,
@@ -27,15 +29,17 @@ public record Alteration(
         List<CarriedRule> carried,
         List<Table.Column> record,
         List<Field> fields,
-        List<Redefinition> redefinitions) {
+        List<Redefinition> redefinitions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns) {
     public static final int FORMAT = 2;
 
     static final Alteration NONE =
-            new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** Format 1 has no {@code redefinitions}. */
     public Alteration {
         redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
+        droppedColumns = Objects.requireNonNullElse(droppedColumns, List.of());
     }
 
     /** {@code inOldStore} is true throughout a migration within one store. */
@@ -106,6 +110,6 @@ public record Alteration(
     }
 
     public Alteration withRecord(List<Table.Column> columnsOfRecord, List<Field> fieldsOfRecord) {
-        return new Alteration(format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions);
+        return new Alteration(format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions, droppedColumns);
     }
 }

@@ -27,6 +27,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.codegen.AddedCode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,6 +62,7 @@ final class AlterationSurvey {
     private final Map<String, String> twins = new HashMap<>();
 
     private List<Redefinition> redefinitions = List.of();
+    private List<String> droppedColumns = List.of();
 
     private record KeptTable(Table table, List<String> key) {}
 
@@ -91,7 +94,8 @@ final class AlterationSurvey {
                 carried,
                 List.of(),
                 List.of(),
-                redefinitions);
+                redefinitions,
+                droppedColumns);
     }
 
     /** In words. */
@@ -129,6 +133,9 @@ final class AlterationSurvey {
         columns.addAll(fresh);
         if (move != null) {
             requireOneOrder();
+            droppedColumns = fresh.isEmpty()
+                    ? earlier.droppedColumns()
+                    : Stream.concat(droppedIn(request.store(), true), droppedIn(move.store(), false)).toList();
         }
         RedefinitionSurvey redefined = new RedefinitionSurvey(
                 request,
@@ -160,6 +167,11 @@ final class AlterationSurvey {
                 inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
             }
         }
+    }
+
+    private Stream<String> droppedIn(StoreSpec store, boolean isOld) {
+        return inspector.onEveryShard(store, (session, shard) -> AddedCode.droppedColumns(session, names, isOld, shard))
+                .stream().flatMap(List::stream);
     }
 
     /** A move carries a record's fields by their places, so each old shard must end with its columns in the same order. */

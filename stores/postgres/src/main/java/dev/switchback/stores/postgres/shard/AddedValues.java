@@ -15,12 +15,12 @@ import java.util.List;
 record AddedValues(Site site, Installed installed, Carry carry) {
 
     /** From its return until the functions are replaced, the table {@code noted} or {@code owed} has the key of every record with a value. */
-    void find(LockAttempt attempt) {
+    void find(LockAttempt attempt, List<String> droppedColumns) {
         if (!carry.hasTablesToScan()) {
             return;
         }
         try (Session session = site.server().background()) {
-            AddedCode.takeUpKeptValues(session, site.names());
+            AddedCode.takeUpKeptValues(session, site.names(), droppedColumns);
         }
         Keys keys = carry.blueprint().keys();
         Scope scope = keys.scope();

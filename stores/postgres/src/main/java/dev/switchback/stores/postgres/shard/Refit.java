@@ -112,7 +112,7 @@ public record Refit(
                 }
                 carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());
             }
-            new AddedValues(site, installed, carry).find(attempt);
+            new AddedValues(site, installed, carry).find(attempt, Alteration.of(amendment).droppedColumns());
         }
         return Optional.of(stamp);
     }

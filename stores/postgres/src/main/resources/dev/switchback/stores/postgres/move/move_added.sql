@@ -1,17 +1,27 @@
 -- The second copy of the values in a column that was added during a move, and that no record holds until amend.
 --
 -- They travel as text beside their record, and the mirror keeps them in the table added. It returns them with the
--- record to a store that has lost them. A record's rows are an array of {relation, identity, values}, in the terms of
--- the store that has the column, and are marked as returned on their way back.
+-- record to a store that has lost them. A record's rows are an array of {relation, identity, values, origins}, in the
+-- terms of the store that has the column, and are marked as returned on their way back.
+--
+-- A value's origin tells its column from any other of that name: the server never uses a column's number again.
 
 -- name: functions
 CREATE TYPE ${code}.addition AS (key ${code}.key, rows jsonb);
 
 CREATE VIEW ${code}.added_columns AS
-  SELECT relation, key, identity, attname::text COLLATE "default" AS name
+  SELECT relation, key, identity, attname::text COLLATE "default" AS name, ${origin} AS origin
   FROM (VALUES ${knownColumns}) t(relation, key, identity, known),
-    LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0 AND NOT attisdropped
-               AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
+    LATERAL (SELECT attrelid, attnum, attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0
+               AND NOT attisdropped AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
+
+-- The rows without their values from these dropped columns. A row that has no others is left out.
+CREATE FUNCTION ${code}.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb LANGUAGE sql IMMUTABLE
+AS $switchback$
+  SELECT jsonb_set(r, '{values}', staying) FROM jsonb_array_elements(_rows) r, LATERAL (
+    SELECT (r -> 'values') - ARRAY(SELECT key FROM jsonb_each_text(r -> 'origins') WHERE value = ANY (_dropped))
+  ) v(staying) WHERE staying <> '{}'
+$switchback$;
 
 -- IMMUTABLE has this asked only when its caller is planned. The scans beside its call make that plan depend on the tables.
 CREATE FUNCTION ${code}.has_added_columns_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -37,16 +47,17 @@ DECLARE
   _table record;
 BEGIN
   FOR _table IN
-    SELECT relation, key, identity, array_agg(name) AS names FROM ${code}.added_columns
+    SELECT relation, key, identity, array_agg(name) AS names, jsonb_object_agg(name, origin) AS origins
+    FROM ${code}.added_columns
     WHERE key || identity <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation))
     GROUP BY 1, 2, 3
   LOOP
     RETURN QUERY EXECUTE format(
-      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s)
+      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s, ''origins'', $3)
        FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t',
       ${code}.as_texts(_table.identity), ${code}.as_texts(_table.names), _table.relation,
       (SELECT string_agg(format('t.%I = k.k%s', name, n), ' AND ') FROM unnest(_table.key) WITH ORDINALITY c(name, n)))
-    USING _keys, _table.relation;
+    USING _keys, _table.relation, _table.origins;
   END LOOP;
 END $switchback$;
 
@@ -68,7 +79,7 @@ BEGIN
         UNION ALL
         SELECT ROW(${keyOfK})::${code}.key, jsonb_array_elements(a.rows) || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM ${move}.added t WHERE ${versionMatches} OFFSET 0) a
-        WHERE a.counter = (SELECT counter FROM ${state}.versions t WHERE ${versionMatches})
+        WHERE a.counter = coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0)
            OR a.amendment = ${code}.amendment() AND (SELECT reconciling FROM ${move}.links WHERE link = _link)) found
       GROUP BY key);
   END IF;
@@ -184,6 +195,7 @@ DECLARE
   _sent record;
   _row jsonb;
   _kept jsonb;
+  _dropped text[];
 BEGIN
   IF EXISTS (SELECT FROM ${move}.added) THEN
     DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(
@@ -192,9 +204,10 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
+  _dropped := ARRAY(${droppedColumns});
   FOR _sent IN SELECT key, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
     _kept := '[]';
-    FOR _row IN SELECT jsonb_array_elements(_sent.rows) LOOP
+    FOR _row IN SELECT ${code}.without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
         _kept := _kept || _row;
       ELSIF NOT ${code}.put_added(_row, true) THEN
@@ -208,8 +221,8 @@ END $switchback$;
 
 -- Once amend has given the authority the columns, it takes up the values that it has kept, for that amendment to carry.
 -- It goes through some of the records after that key, and returns the last, or null at the end.
-CREATE FUNCTION ${code}.take_up_added(_from text[], _size integer) RETURNS text[] LANGUAGE plpgsql ${pinned}
-SET lock_timeout = '100ms' AS $switchback$
+CREATE FUNCTION ${code}.take_up_added(_from text[], _size integer, _dropped text[]) RETURNS text[]
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _after ${code}.key := ${code}.key_of(_from);
@@ -224,7 +237,8 @@ BEGIN
     k := ROW(${keyOfKept});
     CONTINUE WHEN _kept.amendment <> ${code}.amendment() OR NOT ${code}.is_served(k);
     SELECT counter = _kept.counter INTO _unwritten FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE;
-    IF (SELECT bool_and(${code}.put_added(r, _unwritten IS TRUE)) FROM jsonb_array_elements(_kept.rows) r) THEN
+    IF (SELECT bool_and(${code}.put_added(r, coalesce(_unwritten, _kept.counter = 0)))
+        FROM ${code}.without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
       DELETE FROM ${move}.added t WHERE ${versionMatches};
     END IF;
   END LOOP;
@@ -232,4 +246,12 @@ BEGIN
 END $switchback$;
 
 -- name: take_up
-SELECT ${code}.take_up_added(?::text[], ?)
+SELECT ${code}.take_up_added(?::text[], ?, ?::text[])
+
+-- name: origin
+pg_catalog.concat_ws(' ', ${server}, attrelid, attnum)
+
+-- name: dropped_columns
+SELECT ${origin} FROM ${state}.state, unnest(tables) relation,
+  LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
+ORDER BY attrelid, attnum
