@@ -41,4 +41,8 @@ A side effect: values that a rollback left in the new store now come back with `
 `AddedValuesTest` covers either store, with a backup from before or after the `ALTER`. It caught a `format()` whose `%s` after `%1$I` took the second argument, and so stored the default.
 
 A lone write loses its short way while a table has such a column. The values do not count towards a parcel's size. Neither cost was measured.
-Left: they are not in the first copy, so a fresh copy has them only for records that are written again.
+
+## They were missing from the copy
+A chunk of the copy is no ordinary parcel, so a fresh copy had them only for records that a courier also sent. A chunk now has the same part, and `copy_in` keeps it under the link's lock,
+for the records that no courier has brought. A record with no version row counts as counter 0, or its values would never go back.
+The first test, which restored the new store to before the copy, passed with no fix: a readmit sends every record that has a version. `AddedValuesTest.aFreshCopyHasThem` has a record with none.

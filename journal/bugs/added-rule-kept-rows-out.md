@@ -26,5 +26,6 @@ It locks the table. A roll forward runs while the store serves, so it first trie
 `AddedValuesTest.rowsComeBackThoughARuleTiesThemToTheirAddedValues`: a restore of each store and a lost commit, with changed and absent rows, a child table, `jsonb` and a unique column. The test after it has a partition with a rule of its own.
 Before the fix, the old store's readmit and the rollback after the lost commit were still waiting when the run was ended at 100 s.
 
-## Not tried
-A column whose domain is `NOT NULL` with no default: by reading, the insert fails before any trigger runs, so that row still stays out.
+## A domain that takes no null
+The server checks a domain as it fills in the columns that an insert leaves out, before any trigger. So such a column is also lent one of the returned values as its default, which the trigger
+then replaces with the row's own (`AddedValuesTest.aLostRowComesBackThoughItsColumnsDomainTakesNoNull`).

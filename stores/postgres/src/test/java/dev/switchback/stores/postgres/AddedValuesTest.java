@@ -14,10 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is acknowledged in a column that was added during a move outlasts that store's disk, with no amend in between. */
 class AddedValuesTest {
-    private static final String SCHEMA = """
+    private static final String TABLES = """
             CREATE TABLE boxes (id integer PRIMARY KEY, weight integer);
-            CREATE TABLE parts (box integer REFERENCES boxes INITIALLY DEFERRED, n integer, PRIMARY KEY (box, n));
-            INSERT INTO boxes VALUES (1, 0), (2, 0); INSERT INTO parts VALUES (1, 1), (1, 2)""";
+            CREATE TABLE parts (box integer REFERENCES boxes INITIALLY DEFERRED, n integer, PRIMARY KEY (box, n))""";
+    private static final String SCHEMA =
+            TABLES + "; INSERT INTO boxes VALUES (1, 0), (2, 0); INSERT INTO parts VALUES (1, 1), (1, 2)";
     private static final String ADD =
             "ALTER TABLE boxes ADD \"Colour's\" text DEFAULT 'grey'; ALTER TABLE parts ADD ratio float8[]";
     private static final String ADD_AS_DJANGO_DOES =
@@ -203,15 +204,16 @@ class AddedValuesTest {
     @Test
     void aFreshCopyHasThem() throws SQLException {
         try (MoveRig rig = started()) {
-            Database.Backup empty = rig.backUp(rig.next.getFirst());
-            rig.fill().old.alter(ADD);
-            Database.Backup unwritten = rig.backUp(rig.old);
-            Rig.served(rig.wrapped(WRITE));
+            rig.old.alter(
+                    "ALTER TABLE boxes ADD code text DEFAULT random(); ALTER TABLE parts ADD code text DEFAULT random()");
+            Rig.served(rig.wrapped("UPDATE boxes SET code = 'written' WHERE id = 1"));
             var written = rig.old.texts(ROWS);
 
-            rig.restore(empty);
-            rig.fill().restore(unwritten);
+            rig.fill()
+                    .restore(rig.backUpTablesAlone("boxes, parts").writtenAtOnce("DROP TABLE boxes, parts;" + TABLES));
+            rig.old.alter("ALTER TABLE boxes ADD code text; ALTER TABLE parts ADD code text");
 
+            assertThat(rig.amend().faults()).isEmpty();
             assertThat(rig.old.texts(ROWS)).isEqualTo(written);
         }
     }

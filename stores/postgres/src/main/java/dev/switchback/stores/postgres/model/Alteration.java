@@ -110,6 +110,7 @@ public record Alteration(
     }
 
     public Alteration withRecord(List<Table.Column> columnsOfRecord, List<Field> fieldsOfRecord) {
-        return new Alteration(format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions, droppedColumns);
+        return new Alteration(
+                format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions, droppedColumns);
     }
 }

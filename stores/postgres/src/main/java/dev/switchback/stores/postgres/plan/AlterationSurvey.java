@@ -3,10 +3,12 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.codegen.AddedCode;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -27,8 +29,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.switchback.protocol.spec.StoreSpec;
-import dev.switchback.stores.postgres.codegen.AddedCode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -135,7 +135,8 @@ final class AlterationSurvey {
             requireOneOrder();
             droppedColumns = fresh.isEmpty()
                     ? earlier.droppedColumns()
-                    : Stream.concat(droppedIn(request.store(), true), droppedIn(move.store(), false)).toList();
+                    : Stream.concat(droppedIn(request.store(), true), droppedIn(move.store(), false))
+                            .toList();
         }
         RedefinitionSurvey redefined = new RedefinitionSurvey(
                 request,
@@ -170,8 +171,10 @@ final class AlterationSurvey {
     }
 
     private Stream<String> droppedIn(StoreSpec store, boolean isOld) {
-        return inspector.onEveryShard(store, (session, shard) -> AddedCode.droppedColumns(session, names, isOld, shard))
-                .stream().flatMap(List::stream);
+        return inspector
+                .onEveryShard(store, (session, shard) -> AddedCode.droppedColumns(session, names, isOld, shard))
+                .stream()
+                .flatMap(List::stream);
     }
 
     /** A move carries a record's fields by their places, so each old shard must end with its columns in the same order. */

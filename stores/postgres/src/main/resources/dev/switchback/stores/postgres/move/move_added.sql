@@ -61,6 +61,11 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+CREATE FUNCTION ${code}.has_additions() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${move}.added) OR EXISTS (SELECT FROM ${code}.added_columns);
+END $switchback$;
+
 -- A parcel has a fixed number of parts, which agents pass on unread. So these go in that of its unfit keys,
 -- after a sign that begins no array.
 --
@@ -72,7 +77,7 @@ AS $switchback$
 DECLARE
   _added ${code}.addition[];
 BEGIN
-  IF EXISTS (SELECT FROM ${move}.added) OR EXISTS (SELECT FROM ${code}.added_columns) THEN
+  IF ${code}.has_additions() THEN
     _added := ARRAY(
       SELECT ROW(key, jsonb_agg(rows))::${code}.addition FROM (
         SELECT * FROM ${code}.added_rows(_keys)
@@ -84,6 +89,18 @@ BEGIN
       GROUP BY key);
   END IF;
   RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+END $switchback$;
+
+-- The same part for a chunk of the copy, or null.
+CREATE FUNCTION ${code}.added_between(_link integer, _after ${code}.key, _upto ${code}.key) RETURNS text
+LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  IF NOT ${code}.has_additions() THEN
+    RETURN NULL;
+  END IF;
+  RETURN ${code}.with_added(_link, ARRAY(
+    SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_between(_after, _upto, NULL)) k WHERE ${linkOfK} = _link), NULL);
 END $switchback$;
 
 CREATE FUNCTION ${code}.unfit_keys(_parcel ${code}.parcel) RETURNS ${code}.key[] LANGUAGE sql STABLE AS $switchback$
@@ -125,16 +142,18 @@ END $switchback$;
 CREATE FUNCTION ${code}.lend_values(_parcel ${code}.parcel) RETURNS text LANGUAGE plpgsql AS $switchback$
 DECLARE
   _table record;
+  _column record;
   _undoing text := '';
 BEGIN
   FOR _table IN
     SELECT to_regclass(c.relation) AS relation, c.identity,
            jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
-    FROM ${code}.additions_in(_parcel) a, jsonb_array_elements(a.rows) r, (
+    FROM ${code}.additions_in(_parcel) a, ${code}.without_dropped(a.rows, ARRAY(${droppedColumns})) r, (
       SELECT DISTINCT relation, identity FROM ${code}.added_columns,
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
-      WHERE attname = name AND (attnotnull AND NOT atthasdef AND attidentity = '' OR EXISTS (
+      JOIN pg_type ON pg_type.oid = atttypid
+      WHERE attname = name AND ((attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
         SELECT FROM pg_depend
         WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
           AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
@@ -145,6 +164,21 @@ BEGIN
     EXECUTE format('CREATE TRIGGER switchback_lent BEFORE INSERT OR UPDATE ON %s FOR EACH ROW', _table.relation)
       || format($call$ EXECUTE FUNCTION ${code}.fill_added(%L, %L)$call$, _table.identity, _table.returned);
     _undoing := _undoing || format('DROP TRIGGER switchback_lent ON %s;', _table.relation);
+    -- A domain judges the null of a column that an insert leaves out before any trigger fires.
+    FOR _column IN
+      SELECT format('ALTER TABLE ONLY %s ALTER %I', _table.relation, attname) AS altering, min(v.value) AS value
+      FROM jsonb_each(_table.returned) r, jsonb_each_text(r.value) v
+      JOIN pg_attribute ON attrelid = _table.relation AND attname = v.key AND NOT atthasdef
+      JOIN pg_type ON pg_type.oid = atttypid AND typtype = 'd' AND typdefaultbin IS NULL
+      WHERE v.value IS NOT NULL GROUP BY attname
+    LOOP
+      BEGIN
+        EXECUTE format('%s SET DEFAULT %L', _column.altering, _column.value);
+        _undoing := _undoing || _column.altering || ' DROP DEFAULT;';
+      EXCEPTION WHEN ${dataErrors} THEN
+        NULL; -- As in fill_added.
+      END;
+    END LOOP;
   END LOOP;
   RETURN _undoing;
 END $switchback$;
@@ -217,6 +251,18 @@ BEGIN
     END LOOP;
     INSERT INTO ${move}.added SELECT (_sent.key).*, _sent.counter, ${code}.amendment(), _kept WHERE _kept <> '[]';
   END LOOP;
+END $switchback$;
+
+-- Follows the storing of a chunk of the copy. A courier has brought the records that are _held, with later values.
+CREATE FUNCTION ${code}.keep_added_of_copy(
+  _link integer, _parcel ${code}.parcel, _held ${code}.item[], _versions ${code}.item[])
+RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM ${code}.keep_added(_parcel, ARRAY(
+    SELECT ROW(key, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 0, false)::${code}.item
+    FROM ${code}.additions_in(_parcel) a LEFT JOIN unnest(_versions) v USING (key), LATERAL (SELECT (a.key).*) k
+    WHERE key NOT IN (SELECT key FROM unnest(_held)) AND ${linkOfK} = _link));
 END $switchback$;
 
 -- Once amend has given the authority the columns, it takes up the values that it has kept, for that amendment to carry.

@@ -64,6 +64,7 @@ BEGIN
   FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
   -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
   SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (${recordsBetween}) t(r);
+  parcel.unfit := ${code}.added_between(_link, _after, _upto);
 END $switchback$;
 
 -- The guard: a record lands only if it has no version row here, and still has none once the couriers are locked out. A
@@ -140,6 +141,7 @@ ${inserts}
   IF _unread IS NOT NULL THEN
     PERFORM ${code}.keep_unread(_link, _unread, _held, _versions);
   END IF;
+  PERFORM ${code}.keep_added_of_copy(_link, _parcel, _held, _versions) WHERE _parcel.unfit IS NOT NULL;
   RETURN true;
 END $switchback$;
 

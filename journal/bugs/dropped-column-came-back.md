@@ -1,0 +1,27 @@
+# A dropped column's values came back in a later one of its name
+Status: fixed. Found by [an independent tester](../trying-the-fixes-for-losses.md) (a model).
+
+## How it showed
+After cutover a column was added, written and dropped. After a rollback the old store gained one of that name, and `amend` filled it with the dropped values.
+The same happened the other way round, and with no `amend` on a restored disk where the column had been dropped and added again.
+
+## Cause
+The mirror [keeps an added column's values](added-column-has-one-copy.md) by its name, and hears of no `DROP COLUMN`.
+
+## Options
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Forget what is kept at each handoff | After a rollback those are the only second copy. |
+| Take them up only if the other store has a column of that name | It may be a namesake too. And a store that lost the column to a restore should get its values. |
+| Have `amend`'s inspection delete them | An inspection changes nothing, and a restore would bring them back. |
+| Give each value its origin: the shard, the table's oid and the column's number | Taken. The server keeps a dropped column's number for good, so a drop is told from a restore. |
+
+A store leaves out returned values whose origin it has dropped. An amendment lists every shard's dropped columns, for the store that takes values up.
+
+## Limit
+A dump forgets dropped columns. If a store is restored from one between the drop and `amend`, its column counts as lost to that restore.
+
+## Test
+`AddedValuesTest.aDroppedColumnsValuesReachNoNamesakeAtAmend` and the one after it. All five cases failed before.
