@@ -28,7 +28,17 @@ The client's text cannot find every `MERGE`, but with the call stack it can rule
 ## Cost
 An upsert deletes nothing, so it pays one look at a setting for each row. An `UPDATE` that moves rows has them captured twice, once row by row, if a function runs it or its text has
 `merge` or `execute`. Neither was measured.
-The state is a setting. A role that may write the table and clears it in the middle of its own `MERGE` hides that row, until verification names it.
+
+## A writer can change the setting
+A role that cleared it in the middle of its own `MERGE` hid the row. Now a statement that may be a `MERGE` fails with `55000` if its entry is gone at its end, or says that it is a plain `UPDATE`
+(`MovedRowsTest.aStatementThatSpoilsOurSettingFails`). A writer that clears the setting and also puts it back within the statement still hides its row, until verification names it: `merge-forges-our-setting`.
+
+| Against that | Verdict |
+|---|---|
+| A `BEFORE UPDATE` row trigger whose condition notes the row, so that no code of the writer's runs before the move | Tried by hand. Such a trigger has the server lock each row by the columns that are named, not those that change. So an update that names its key, as most ORMs' do, then waits for foreign keys' checks, and two ordinary writers can deadlock. |
+| A sequence's `currval`, or a count of scans | Neither rolls back, so a failed update reads as a forgery. `DISCARD SEQUENCES` also clears the first. |
+| A table that only we may write | Every inserted or deleted row would read it, which makes SERIALIZABLE writers conflict. |
+| A signed entry | It can be put back as it was. |
 
 ## Test
 `WriteFormsTest` draws 25 forms of write, bare or inside a trigger, a block or another statement, on a plain, a partitioned and a twice partitioned table. It runs them with one layout and on

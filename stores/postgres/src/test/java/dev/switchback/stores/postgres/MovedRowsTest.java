@@ -1,8 +1,10 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +36,18 @@ class MovedRowsTest {
             assertThat(run.old().texts("SELECT id FROM items")).containsExactly("1");
             assertThat(run.old().texts("SELECT k1 FROM switchback_things.versions WHERE counter > 0"))
                     .contains("2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"''", "replace(current_setting(%1$s), '>', ' plain>')"})
+    void aStatementThatSpoilsOurSettingFails(String value) throws SQLException {
+        String spoils = ("set_config(%1$s, " + value + ", true) IS NOT NULL")
+                .formatted(Names.of(Fixtures.DATASET).setting("updating"));
+        try (Migrating run = Way.MOVE.adopt(SCHEMA, "{dataset: {items: [id]}, to: {}}")) {
+            assertThatThrownBy(() -> run.old().write(MERGE.replace("MATCHED", "MATCHED AND " + spoils)))
+                    .hasMessageContaining("was changed during a write to items");
+            assertThat(run.old().texts("SELECT id FROM items")).containsExactly("1", "2");
         }
     }
 }

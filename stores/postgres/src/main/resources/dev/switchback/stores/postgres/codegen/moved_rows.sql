@@ -7,26 +7,37 @@
 --
 -- The setting ${updating} has an entry for each such statement, the innermost first: its table, its depth among
 -- triggers, and whether a row has left, or else that it is a plain UPDATE, which needs no row triggers.
+-- Any other statement fails if its entry is gone at its end.
 
 -- name: functions
-CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
-AS $switchback$
+CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
   _entries text := concat(current_setting(${updating}, true));
   _table oid := pg_partition_root(TG_RELID);
   _depth integer := pg_trigger_depth();
   _callers text;
   _plain boolean;
+  _entry text;
 BEGIN
+  -- No trigger is told whether its statement is a MERGE. It cannot be one if no function runs it, and the client's
+  -- text neither has that word nor runs a prepared statement. Any doubt only has a row captured twice.
+  GET DIAGNOSTICS _callers = PG_CONTEXT;
+  _plain := strpos(_callers, chr(10)) = 0 AND current_query() COLLATE "C" !~* 'merge|execute';
   IF TG_WHEN = 'BEFORE' THEN
-    -- No trigger is told whether its statement is a MERGE. It cannot be one if no function runs it, and the client's
-    -- text neither has that word nor runs a prepared statement. Any doubt only has a row captured twice.
-    GET DIAGNOSTICS _callers = PG_CONTEXT;
-    _plain := strpos(_callers, chr(10)) = 0 AND current_query() COLLATE "C" !~* 'merge|execute';
     _entries := format('<%s %s%s>%s', _table, _depth, CASE WHEN _plain THEN ' plain' END, _entries);
   ELSE
-    -- A foreign key's action begins inside the server's trigger, and ends with the statement around it.
-    _entries := regexp_replace(_entries, format('<%s (%s|%s)( left| plain)?>', _table, _depth, _depth + 1), '');
+    -- A foreign key's action begins inside the server's trigger, and ends with the statement around it. If that is one
+    -- of ours on the same table, nothing has made an entry.
+    _entry := format('<%s (%s|%s)( left%s)?>', _table, _depth, _depth + 1, CASE WHEN _plain THEN '| plain' END);
+    IF NOT _plain AND _entries !~ _entry
+       AND (current_setting('switchback.storing', true) = (_depth - 1)::text AND ${code}.may_store(CURRENT_USER)) IS NOT TRUE
+    THEN
+      RAISE object_not_in_prerequisite_state USING
+        MESSAGE = format('switchback: the setting %s was changed during a write to %I', ${updating}, TG_TABLE_NAME),
+        HINT = 'Leave it alone until the statement ends. RESET ALL changes it too.';
+    END IF;
+    _entries := regexp_replace(_entries, _entry, '');
   END IF;
   _entries := set_config(${updating}, _entries, true);
   RETURN NULL;
