@@ -27,6 +27,14 @@ At first an ordinary admission restamped every note. An upgrade from format 2 th
 those triggers noted nothing. So records that nobody had written got new versions, and `ReleasedFleetIT` failed: 8.1 was listed as 10.2. Now only a note
 that a trigger has made or renewed counts there (`VersionsTest.aRecordThatAnUpgradeOnlySuspectsKeepsItsVersion`, which failed before).
 
-The bug therefore remains for plain SQL on a restored disk that still has format 2's triggers, until an agent has replaced them. Two ways to tell those writes
-were weighed and not built. A version row's `xmin` shows a write since the last checkpoint, but the start of a run is forgotten at its first one. Giving every suspect a new version
-is the first attempt above, which an upgrade of a stopped fleet would meet each time.
+## On a disk with an earlier release's functions
+The bug then remained with format 2's triggers, which note nothing. Reading the releases showed it for format 3 too, whose admission deletes its notes unread: a shard is admitted before it is upgraded.
+So the agent now restamps before such functions admit, and an upgrade that comes first marks the same records. Format 3's notes name them. For format 2 a suspect keeps its version only if its `xmin` proves it older than this run:
+
+| Proof | Covers |
+|---|---|
+| It is no younger than the primary key of `versions` | A dump, which makes that key after the rows and before any trigger |
+| It is older than the last checkpoint, and that was a shutdown's or a recovery's | A stopped fleet, or a restored disk, until its first timed checkpoint |
+
+The earlier attempt gave `xmin` up because a run's start is soon forgotten. But a doubt needs no answer: it costs a client one 412, where the other way costs a lost update. That update holds writers up, once; it was not timed.
+`VersionsTest.norOnADiskWithAnEarlierReleasesFunctions` imitates both formats, and `ReleasedFleetIT` shows that real dumps keep their versions. The checkpoint's proof has no test of its own.

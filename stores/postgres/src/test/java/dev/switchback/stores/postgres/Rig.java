@@ -297,7 +297,13 @@ final class Rig implements AutoCloseable {
         shard.apply(orders, PATIENT);
     }
 
-    /** The same where records now show other fields, which takes new versions and so a readmit. */
+    /** What an agent does about outdated functions, though the shard may await its readmit. */
+    Rig upgrade() {
+        shard.apply(orders, PATIENT);
+        return this;
+    }
+
+    /** As {@link #follow}, where records now show other fields, which takes new versions and so a readmit. */
     void followToOtherFields() {
         follow();
         assertThat(lookUnder(orders).admitted()).as("admitted").isFalse();

@@ -8,6 +8,7 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key's version is never used twice, and never goes back. */
@@ -51,6 +53,33 @@ class VersionsTest {
 
             assertThat(rig.reconnect().readmit().get("1").version()).isGreaterThan(lost);
             assertThat(deleteIfAt(rig, lost)).isInstanceOf(DataReply.Failed.class);
+        }
+    }
+
+    /** Format 3 deletes its notes unread, and format 2 keeps none. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false"})
+    void norOnADiskWithAnEarlierReleasesFunctions(int format, boolean upgradedFirst) throws SQLException {
+        try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
+            String table = rig.orders().layout().tables().getFirst().name();
+            Database.Backup backup = rig.database.backUp();
+            Version lost = rig.reconnect().patch("1", "{\"name\": \"lost\"}").version();
+
+            backup.restore(Names.of(Fixtures.DATASET)
+                    .scope()
+                    .fill("""
+                    UPDATE %s SET name = 'by SQL' WHERE id = 1; COMMENT ON SCHEMA ${code} IS '{"format": %d}';
+                    DROP FUNCTION ${code}.restamp, ${code}.restamp_ahead;
+                    DO $$ BEGIN EXECUTE regexp_replace(
+                      pg_get_functiondef('${code}.raise_fences'::regproc), 'PERFORM \\S+restamp.*unfenced;', ''); END $$;
+                    """.formatted(table, format)
+                            + (format == 2
+                                    ? "DROP TABLE ${state}.unfenced; UPDATE ${state}.state SET format = 1"
+                                    : "")));
+            rig.reconnect();
+
+            assertThat((upgradedFirst ? rig.upgrade() : rig).readmit().get("1").version())
+                    .isGreaterThan(lost);
         }
     }
 

@@ -4,7 +4,6 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 
 /** The statements that put a new generation of functions and triggers in the place of the old. */
@@ -25,16 +24,11 @@ public record CodeSwap(Names names) {
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard/shard#describe_code")
                 + "\n" + names.scope().render("codegen/record_form#point_indexes_at_shown")
-                + "\n" + suspectUnnoted(blueprint.scope())
+                + "\n" + UnnotedWrites.suspect(blueprint.scope())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
                 + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
                 + "\n" + new Generator(blueprint).triggers()
                 + new Trust(names).bindGuards();
-    }
-
-    private static String suspectUnnoted(Scope scope) {
-        return scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
-                .render("codegen/unfenced#suspect_unnoted");
     }
 
     public String dropOld() {

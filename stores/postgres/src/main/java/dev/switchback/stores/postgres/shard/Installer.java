@@ -26,6 +26,7 @@ import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
+import dev.switchback.stores.postgres.codegen.UnnotedWrites;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -408,7 +409,7 @@ public final class Installer {
             if (!session.isTrue("SELECT to_regproc(?) IS NOT NULL", site.names().code() + ".restamp_ahead")) {
                 return;
             }
-            String some = admission().render("codegen/unfenced#restamp_ahead");
+            String some = admission(scope).render("codegen/unfenced#restamp_ahead");
             String after = "{}";
             while (after != null) {
                 after = session.texts(some, after).getFirst();
@@ -419,12 +420,17 @@ public final class Installer {
     private void raiseFences(Installed installed, String then) {
         site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
             LockAttempt locks = installed.admitted() ? attempt : attempt.insisting();
-            session.commit("SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + fences() + then);
+            String restamp =
+                    installed.admitted() || !Stamp.read(session, site.names()).isOfEarlierRelease()
+                            ? ""
+                            : UnnotedWrites.restamp(admission(Keys.installed(session, site.names(), site.slicing())
+                                    .scope()));
+            session.commit("SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + restamp + fences() + then);
         });
     }
 
-    private Scope admission() {
-        return scope.with(
+    private Scope admission(Scope base) {
+        return base.with(
                         "epochs",
                         Sql.list(orders.routes(), route -> route.epoch().toString()))
                 .with("boot", orders.boot() == null ? "NULL" : Sql.literal(orders.boot()));
@@ -434,7 +440,7 @@ public final class Installer {
         MigrationOrders migration = dataset.migration();
         boolean close = migration != null
                 && (migration.closeNewTables() || migration.stage() == MigrationOrders.Stage.DISCARDING);
-        return admission()
+        return admission(scope)
                 .with(
                         "authorities",
                         Sql.list(orders.routes(), route -> route.authority().toString()))

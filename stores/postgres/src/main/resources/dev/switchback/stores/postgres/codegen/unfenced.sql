@@ -15,7 +15,11 @@ END $switchback$;
 -- name: suspect_unnoted
 -- For the step that replaces an earlier release's triggers, once it has locked the tables. All that they leave of a write since the
 -- restart is a version at the fence's epoch, as of any write just before the backup. So each such record is suspect.
-DO $switchback$ BEGIN
+-- One that this run may have written gets a run that never was, for which an admission restamps it.
+DO $switchback$
+DECLARE
+  _run_age integer;
+BEGIN
   IF current_setting('switchback.unnoted', true) IS DISTINCT FROM 'on' OR NOT (${unadmitted}) THEN
     RETURN;
   END IF;
@@ -25,10 +29,47 @@ DO $switchback$ BEGIN
       RETURN;
     END IF;
   END IF;
-  INSERT INTO ${state}.unfenced (parts, epoch, counter)
-  SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, 0 FROM ${state}.versions k
-  WHERE k.counter > 0 AND k.epoch >= (SELECT min(epoch) FROM ${state}.fences)
+${findRunAge}
+  INSERT INTO ${state}.unfenced (parts, epoch, counter, run)
+  SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, 0,
+         CASE WHEN age(k.xmin) < _run_age THEN timestamptz '-infinity' END
+  FROM ${state}.versions k WHERE k.counter > 0 AND k.epoch >= (SELECT min(epoch) FROM ${state}.fences)
   ON CONFLICT (parts) DO NOTHING;
+END $switchback$;
+
+-- name: find_run_age
+-- Every transaction that our triggers have served in this run is younger than _run_age. A dump makes the versions' key
+-- after their rows and before any trigger. And a checkpoint that lists no open transactions is one of a shutdown or of
+-- a recovery's end, so until the next it tells where this run began. Any doubt only gives a record a new version.
+  SELECT CASE WHEN age(xmin) > 0 THEN age(xmin) ELSE 2147483647 END INTO _run_age
+  FROM pg_constraint WHERE conrelid = (${stateName} || '.versions')::regclass AND contype = 'p';
+  IF current_setting('wal_level') <> 'minimal' AND has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
+    _run_age := least(_run_age, (SELECT age(split_part(next_xid, ':', 2)::xid) + 1 FROM pg_control_checkpoint()
+                                 WHERE oldest_active_xid = '0'));
+  END IF;
+
+-- name: restamp_for_earlier_release
+-- Goes before an admission by functions of formats 2 and 3, which restamp nothing. Only the latter keep notes.
+DO $switchback$
+DECLARE
+  _admitting bigint := least(${epochs});
+  _run_age integer;
+BEGIN
+  IF to_regproc(${codeName} || '.restamp') IS NOT NULL OR NOT EXISTS (
+    SELECT FROM ${state}.boot WHERE token = ${boot} AND started_at = pg_postmaster_start_time() AND NOT admitted) THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock(${fenceLock});
+  IF to_regclass(${stateName} || '.unfenced') IS NOT NULL THEN
+    UPDATE ${state}.versions t SET epoch = _admitting, counter = t.counter + 1
+    FROM ${state}.unfenced u, unnest(${code}.keys_of(u.parts)) k
+    WHERE u.run IS NOT NULL AND ${versionMatches} AND t.epoch < _admitting;
+  ELSE
+${findRunAge}
+    UPDATE ${state}.versions t SET epoch = _admitting, counter = t.counter + 1
+    WHERE t.counter > 0 AND t.epoch >= (SELECT min(epoch) FROM ${state}.fences) AND t.epoch < _admitting
+      AND age(t.xmin) < _run_age;
+  END IF;
 END $switchback$;
 
 -- name: outside_a_move

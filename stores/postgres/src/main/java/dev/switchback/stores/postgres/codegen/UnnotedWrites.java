@@ -1,0 +1,26 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.sql.Scope;
+
+/** Fills in the parts of unfenced.sql that make up for an earlier release, on a disk that took SQL before its readmit. */
+public final class UnnotedWrites {
+    private static final String TEMPLATES = "codegen/unfenced#";
+
+    private UnnotedWrites() {}
+
+    /** A statement to go before an admission. The scope has the keys, the new {@code epochs} and the {@code boot}. */
+    public static String restamp(Scope scope) {
+        return render(scope, "restamp_for_earlier_release");
+    }
+
+    /** A statement for the step that replaces the triggers. */
+    static String suspect(Scope scope) {
+        return render(scope, "suspect_unnoted");
+    }
+
+    private static String render(Scope scope, String template) {
+        return scope.with("unadmitted", scope.render(TEMPLATES + "unadmitted"))
+                .with("findRunAge", scope.render(TEMPLATES + "find_run_age"))
+                .render(TEMPLATES + template);
+    }
+}
