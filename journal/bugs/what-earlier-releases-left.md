@@ -15,9 +15,8 @@ The README admitted seven cases. None had been run.
 | A move whose triggers were never checked for a canary | It gets none until `amend` has checked them. | `MovesTest`, `OwnPlacementTest` |
 
 ## What failed on the way
-- **A version that is used twice on a disk with format 2's triggers** stays. Upgrading before the admission was written and taken out again: it marks the same suspects that [must keep their versions](version-used-twice.md) when a stopped fleet
-  is upgraded. Only the controllers could know that the shard had been upgraded before, and they keep no record of a shard's format.
-- **After a dropped or retyped column, or a changed key,** the earlier functions still serve. Refusing all traffic instead would turn an upgrade into an outage, for a migration that is blocked already. So the calls that fall back on earlier
-  functions stay too.
+- **A version that is used twice on a disk with format 2's triggers** was at first left, since upgrading before the admission marks the same suspects that must keep their versions when a stopped fleet
+  is upgraded. It has [since been fixed](version-used-twice.md).
+- **After a dropped column or a changed key,** refusing all traffic would turn an upgrade into an outage, for a migration that is blocked already. A changed key [no longer holds the upgrade up](upgrade-waited-for-amend.md).
 - **An index's round that an upgrade interrupts** could not be made to end void. `FeedTest.aRoundThatAnUpgradeInterruptsEndsWithAVerdict` passes from formats 2, 3 and 4 with no change, so nothing was changed. It imitates those formats, and runs none of their programs.
 - A trigger that reads `pg_trigger_depth()` under a key's action is still looked for only by `plan`.

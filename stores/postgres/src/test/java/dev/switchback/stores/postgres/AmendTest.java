@@ -7,6 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
@@ -458,11 +459,57 @@ class AmendTest {
         }
     }
 
-    @Test
-    void butItWaitsWhereTheKeyWasDropped() throws SQLException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            parts DROP CONSTRAINT parts_pkey, ALTER n DROP NOT NULL            | parts ADD PRIMARY KEY (box, n)
+            parts DROP CONSTRAINT parts_pkey, ADD PRIMARY KEY (box, size, n)   | parts DROP CONSTRAINT parts_pkey, ADD PRIMARY KEY (box, n)
+            parts DROP CONSTRAINT parts_pkey, ADD serial serial PRIMARY KEY    | parts DROP serial, ADD PRIMARY KEY (box, n)
+            boxes DROP CONSTRAINT boxes_pkey CASCADE                           | boxes ADD PRIMARY KEY (id)""")
+    void norWhereAKeyWasChanged(String change, String undoing) throws SQLException {
+        String parts = "[{\"n\":1,\"size\":9},{\"n\":2,\"size\":3}]";
         try (Rig rig = replacingBoxes()) {
-            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes DROP CONSTRAINT boxes_pkey CASCADE");
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE " + change);
+            List<Blocker> faults = rig.mirror().faults();
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+
+            assertThat(rig.mirror().faults()).isEqualTo(faults).isNotEmpty();
+            assertThat(rig.patch("1", "{\"parts\": " + parts + "}").record()).contains(parts);
+            rig.database.alter("ALTER TABLE " + undoing);
+            assertThat(rig.get("1").record()).contains(parts);
+        }
+    }
+
+    @Test
+    void norWhereAnAddedColumnMakesThePlansQueryAmbiguous() throws SQLException {
+        try (Rig rig = new Rig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 0)",
+                Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                    {"create": "CREATE TABLE tasks (id integer PRIMARY KEY); CREATE TABLE runs (id integer PRIMARY KEY, tries integer)",
+                     "tables": {"tasks": {"record_key": ["id"]}, "runs": {"record_key": ["id"], "rows": "SELECT id, tries FROM record"}},
+                     "record": "SELECT id, tries FROM tasks JOIN runs USING (id)"}""")));
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE tasks ADD tries text DEFAULT 'other'");
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+
+            assertThat(rig.mirror().faults().toString()).contains("tasks gained the column tries");
+            assertThat(rig.put("1", "{\"tries\": 5}").record()).isEqualTo("{\"id\":1,\"tries\":5}");
+        }
+    }
+
+    /** Its table takes no write, whichever release made the functions. */
+    @Test
+    void butItWaitsForTheRemovalWhereAColumnWasDropped() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(Pins.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes DROP label CASCADE");
+
             assertThat(formatOf(rig.refit().database)).isEqualTo(3);
+
+            assertThatThrownBy(() -> rig.database.write("UPDATE boxes SET weight = 1"))
+                    .hasMessageContaining("switchback");
+            assertThat(formatOf(rig.discard().database)).isEqualTo(Stamp.FORMAT);
         }
     }
 

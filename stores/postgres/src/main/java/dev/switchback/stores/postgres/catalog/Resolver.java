@@ -37,10 +37,9 @@ public record Resolver(
         if (layout.holdsAGroup()) {
             return new Group(layout).resolve(this);
         }
-        UnseenColumns unseen = UnseenColumns.in(session);
-        List<Found> found = layout.tables().stream()
-                .map(spec -> find(spec, unseen.columns()))
-                .toList();
+        AgreedTables agreed = AgreedTables.in(session);
+        List<Found> found =
+                layout.tables().stream().map(spec -> find(spec, agreed)).toList();
         Keys.useOwnOperators(
                 session, names, found.stream().map(each -> each.table().name()).toList());
         Found root = found.stream()
@@ -61,7 +60,7 @@ public record Resolver(
                                         + " in its record_key; a new table may leave out its partition columns if it has no rows query"
                                 : "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
         List<Found> whole = leftOut(layout, found, root);
-        String query = unseen.queryOf(layout).orElseGet(() -> recordQuery(layout, whole, root));
+        String query = agreed.queryOf(layout).orElseGet(() -> recordQuery(layout, whole, root));
         List<Column> fields = new Probe(session, names, "record", query).columns();
         List<MappedTable> tables = found.stream()
                 .map(each -> map(each, record == null ? fields : record))
@@ -92,8 +91,8 @@ public record Resolver(
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    private Found find(TableSpec spec, List<Doomed> unseen) {
-        Table table = Table.require(session, spec.name()).without(doomed).without(unseen);
+    private Found find(TableSpec spec, AgreedTables agreed) {
+        Table table = agreed.of(Table.require(session, spec.name())).without(doomed);
         Table.Flaw flaw = table.unsupported();
         if (flaw != null) {
             throw ProblemException.refused("unsupported_table", table.shortName() + " " + flaw.why(), flaw.next());

@@ -4,10 +4,10 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.catalog.UnseenColumns;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Carry;
@@ -112,7 +112,8 @@ public record Refit(
                 }
                 carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());
             }
-            new AddedValues(site, installed, carry).find(attempt, Alteration.of(amendment).droppedColumns());
+            new AddedValues(site, installed, carry)
+                    .find(attempt, Alteration.of(amendment).droppedColumns());
         }
         return Optional.of(stamp);
     }
@@ -126,11 +127,11 @@ public record Refit(
                 && !isRespelled(session)) {
             Unamended unamended = new Unamended(session, site.names(), old, next);
             renames = unamended.takeBackRenames(site.lock(installed.tables(), LockMode.EVERYONE, attempt));
-            Optional<UnseenColumns> added = unamended.addedColumns();
-            if (added.isEmpty()) {
+            Optional<AgreedTables> agreed = unamended.agreedTables();
+            if (agreed.isEmpty()) {
                 return;
             }
-            added.get().set(session);
+            agreed.get().set(session);
         }
         Blueprint blueprint = blueprint(session, installed);
         Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;

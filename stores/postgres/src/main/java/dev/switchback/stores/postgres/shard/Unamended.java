@@ -1,10 +1,12 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
-import dev.switchback.stores.postgres.catalog.UnseenColumns;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -12,6 +14,7 @@ import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,24 +26,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has been done to a migration's tables that {@code amend} has yet to carry. An upgrade does not wait for that if its functions
- * can go on as the earlier ones do: as if the added columns were not there, and with every change still to be seen.
+ * can go on as the earlier ones do: as if the added columns were not there and the keys were as before, and with every change still to be seen.
  */
 public record Unamended(Session session, Names names, Layout old, Layout next) {
     private static final Pattern TAKES_EVERY_COLUMN = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\b(TABLE|NATURAL)\\b");
 
     public boolean holdsUpAnUpgradeOf(Stamp stamp) {
-        return stamp.isOfEarlierRelease() && addedColumns().isEmpty();
+        return stamp.isOfEarlierRelease() && !canBeLeftOut();
     }
 
     /**
-     * Gives renamed columns their earlier names, which the plan and the user's functions still have. It returns the statements that
-     * must end the transaction, so that nobody else sees those.
+     * Gives renamed columns their earlier names, which the plan and the user's functions still have, and a spare name to an added one
+     * that could make the plan's SQL ambiguous. It returns the statements that must end the transaction, so that nobody else sees those.
      */
     String takeBackRenames(String lock) {
-        List<Changes.Column> renamed =
-                Facts.areKept(session, names) && addedColumns().isPresent()
-                        ? session.records(names.scope().render("shard/changes#renamed_columns"), Changes.Column.class)
-                        : List.of();
+        if (!canBeLeftOut()) {
+            return "";
+        }
+        List<Changes.Column> renamed = new ArrayList<>();
+        if (Facts.areKept(session, names)) {
+            renamed.addAll(
+                    session.records(names.scope().render("shard/changes#renamed_columns"), Changes.Column.class));
+        }
+        addedColumns().stream()
+                .filter(this::isNamed)
+                .forEach(added -> renamed.add(
+                        new Changes.Column(added.table(), "switchback hides " + renamed.size(), added.column())));
         if (renamed.isEmpty()) {
             return "";
         }
@@ -67,31 +78,49 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     }
 
     /** Empty if the tables have changed in a way that new functions could not leave out. */
-    Optional<UnseenColumns> addedColumns() {
-        Changes changes = new Changes(session, names);
-        Scope scope = names.scope();
-        String altered = Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping";
-        if (!changes.areKnown()
-                || session.isTrue(scope.with("renamed", scope.render("shard/changes#renamed_columns"))
-                        .with("ofAColumn", scope.render("codegen/facts#of_a_column"))
-                        .render("shard/changes#" + altered))) {
+    Optional<AgreedTables> agreedTables() {
+        if (!canBeLeftOut()) {
             return Optional.empty();
         }
-        List<Doomed> added = changes.found().columns().stream()
-                .filter(column -> column.was() == null)
-                .map(column -> new Doomed(column.relation(), column.now()))
-                .toList();
-        if (added.stream().anyMatch(this::isNamed)) {
-            return Optional.empty();
-        }
-        return Optional.of(new UnseenColumns(
+        List<Doomed> added = addedColumns();
+        return Optional.of(new AgreedTables(
+                Facts.areKept(session, names) ? rekeyedTables() : List.of(),
                 added,
                 Stream.of(old, next)
                         .filter(layout -> !added.isEmpty() && takesEveryColumn(layout))
                         .collect(Collectors.toMap(layout -> layout.id().value(), this::asUnderstood))));
     }
 
-    /** The plan's SQL may be ambiguous by now. */
+    private boolean canBeLeftOut() {
+        return new Changes(session, names).areKnown()
+                && !session.isTrue(
+                        render(Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping"));
+    }
+
+    private List<Doomed> addedColumns() {
+        return new Changes(session, names)
+                .found().columns().stream()
+                        .filter(column -> column.was() == null)
+                        .map(column -> new Doomed(column.relation(), column.now()))
+                        .toList();
+    }
+
+    private List<Table> rekeyedTables() {
+        return session.texts(render("rekeyed_tables")).stream()
+                .map(name -> session.texts(render("table_as_agreed"), Json.text(Table.require(session, name))))
+                .map(json -> Json.read(json.getFirst(), Table.class))
+                .toList();
+    }
+
+    private String render(String template) {
+        Scope scope = names.scope()
+                .with("renamed", names.scope().render("shard/changes#renamed_columns"))
+                .with("ofAColumn", names.scope().render("codegen/facts#of_a_column"));
+        return scope.with("rekeyed", scope.render("shard/changes#rekeyed_tables"))
+                .with("agreedKeys", scope.render("shard/changes#agreed_keys"))
+                .render("shard/changes#" + template);
+    }
+
     private boolean isNamed(Doomed column) {
         return Stream.of(old, next)
                 .flatMap(layout -> SqlText.mentions(Objects.toString(layout.record(), "")).stream())

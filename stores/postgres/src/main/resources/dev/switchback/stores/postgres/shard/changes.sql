@@ -61,16 +61,49 @@ SELECT holder, kind, name, root, was, now, make, unmake, unsettled,
 FROM ${code}.redefined WHERE was IS NULL AND NOT with_holder AND kind IN (${rules}) ORDER BY 1, 2, 3
 
 -- name: alter_the_mapping
--- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
--- A rename does not count, nor what reads differently only by it, since an upgrade takes that back for a moment.
+-- Whether a table has changed so that functions cannot be made as for what it was. A rename does not count, since an
+-- upgrade takes that back for a moment. Nothing tells which of several keys served where none was the primary one.
 WITH renamed AS MATERIALIZED (${renamed})
 SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL AND (relation, was) NOT IN (SELECT relation, was FROM renamed))
-    OR EXISTS (SELECT FROM ${code}.redefined d
-               WHERE NOT EXISTS (SELECT FROM renamed r WHERE r.relation = d.holder AND (d.name = r.was AND d.kind IN (${ofAColumn})
-                                 OR d.now = replace(d.was, quote_ident(r.was), quote_ident(r.now))))
-                 AND (kind = 'blind spots' OR kind IN ('expression of', 'identity of') AND was IS NOT NULL
-                  OR holder = root AND (kind = 'constraint' AND concat(was, now) LIKE '%PRIMARY KEY%' OR was LIKE '%UNIQUE%' OR kind = 'NOT NULL on' AND now IS NULL
-                                        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(holder) AND indisprimary))))
+    OR EXISTS (SELECT FROM ${code}.redefined WHERE kind = 'blind spots')
+    OR EXISTS (SELECT FROM (${agreedKeys}) k
+               WHERE holder IN (${rekeyed}) GROUP BY holder HAVING count(DISTINCT columns) > 1 AND NOT bool_or(is_primary))
+
+-- name: rekeyed_tables
+-- Those where something has changed that decides which rows and columns a layout stores.
+WITH renamed AS MATERIALIZED (${renamed})
+SELECT DISTINCT holder FROM ${code}.redefined d
+WHERE holder = root AND (kind IN ('expression of', 'identity of', 'NOT NULL on') AND was IS NOT NULL
+                         OR kind IN ('constraint', 'index') AND (concat(was, now) ~ 'PRIMARY KEY' OR was LIKE 'UNIQUE%'))
+  AND NOT EXISTS (SELECT FROM renamed r WHERE r.relation = d.holder AND (d.name = r.was AND d.kind IN (${ofAColumn})
+                  OR d.now = replace(d.was, quote_ident(r.was), quote_ident(r.now))))
+
+-- name: agreed_keys
+-- The first pattern takes a list with no expression in it, and the second each word of that.
+SELECT a.holder, a.definition LIKE 'PRIMARY%' AS is_primary, k.columns
+FROM ${code}.agreed a, LATERAL (
+  SELECT array_agg(c.name ORDER BY w.place), bool_and(n.name IS NOT NULL)
+  FROM regexp_matches(substring(a.definition FROM '^[^(]*\(((?:"[^"]*"|[^()"])*)\)'), '(?:"[^"]*")+|[^, ]+', 'g')
+       WITH ORDINALITY w(word, place)
+  JOIN ${code}.agreed c ON (c.holder, c.kind, quote_ident(c.name)) = (a.holder, 'column', w.word[1])
+  LEFT JOIN ${code}.agreed n ON (n.holder, n.kind, n.name) = (a.holder, 'NOT NULL on', c.name)) k(columns, never_null)
+WHERE a.kind IN ('constraint', 'index') AND a.definition ~ '^(PRIMARY KEY|UNIQUE)' AND a.definition !~ ' WHERE '
+  AND k.never_null
+
+-- name: table_as_agreed
+-- Takes and gives what catalog.sql tells of a table.
+SELECT t || jsonb_build_object(
+  'indexes', ARRAY(SELECT jsonb_build_object('columns', columns, 'key', true, 'primary', is_primary)
+                   FROM (${agreedKeys}) k WHERE holder = t ->> 'name' ORDER BY is_primary DESC)
+          || ARRAY(SELECT jsonb_array_elements(t -> 'indexes') || '{"key": false, "primary": false}'),
+  'columns', ARRAY(
+    SELECT c || (SELECT jsonb_build_object('not_null', bool_or(kind = 'NOT NULL on'),
+                                           'generated', bool_or(kind = 'expression of'),
+                                           'always_identity', bool_or(kind = 'identity of' AND definition = 'ALWAYS'))
+                 FROM (SELECT kind, definition FROM ${code}.agreed WHERE (holder, name) = (t ->> 'name', c ->> 'name')
+                       UNION ALL SELECT 'column', '') facts)
+    FROM jsonb_array_elements(t -> 'columns') WITH ORDINALITY listed(c, place) ORDER BY place))
+FROM (SELECT ?::jsonb) given(t)
 
 -- name: renamed_columns
 SELECT c.relation, c.was, c.now FROM ${code}.changed_columns c
