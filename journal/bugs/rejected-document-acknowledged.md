@@ -59,3 +59,8 @@ A trial must really be indexed, since an analyzer runs only after the version ch
 Making the earlier layouts' functions again was dropped on paper: they may call another loader than today's, and their documents would change.
 
 Tests: two more rows of `IndexCourierTest`'s, one of which used to expect the tombstone; `WritingTest.aDocumentThatTheAnalyzerFailsOnIsRejectedAlone`; `FeedTest.aQueryThatFailsBeforeItGivesARowIsRunWithoutTheValuesAtFault`.
+
+## A key that can be no id
+OpenSearch takes ids of 1 to 512 bytes. Any other key now goes under its digest, and is no misfit. Verification must get from such a document back to its record,
+and walks all keys for that (`DigestedKeys`). The key could not ride in the document, which a strict mapping would reject. Looking it up among the misfits
+would have kept it one, and so blocked cutover. Test: `SearchKeysIT`.

@@ -5,6 +5,10 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -18,9 +22,32 @@ final class Documents {
     /** An outsider's update raises a version by one. Our next one still lands, and we can tell that one from our own. */
     private static final int SLACK_BITS = 8;
 
+    private static final int LONGEST_ID_BYTES = 512;
+    private static final String DIGEST_PREFIX = "switchback-key-";
+
     private Documents() {}
 
+    /** A key that the index would not take as an id, or that looks like a digest, goes under its digest. */
     static String idOf(List<String> key) {
+        String spelled = spell(key);
+        byte[] bytes = spelled.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length > 0 && bytes.length <= LONGEST_ID_BYTES && !isDigest(spelled)) {
+            return spelled;
+        }
+        try {
+            return DIGEST_PREFIX
+                    + HexFormat.of()
+                            .formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static boolean isDigest(String id) {
+        return id.length() == DIGEST_PREFIX.length() + 64 && id.startsWith(DIGEST_PREFIX);
+    }
+
+    private static String spell(List<String> key) {
         return key.size() == 1
                 ? key.getFirst()
                 : key.stream()
@@ -28,7 +55,7 @@ final class Documents {
                         .collect(Collectors.joining("/"));
     }
 
-    /** Empty if no key of this width has the id. */
+    /** Empty if no key of this width has the id, or it is a digest. */
     static Optional<List<String>> keyOf(String id, int width) {
         List<String> key = width == 1
                 ? List.of(id)

@@ -32,6 +32,7 @@ final class IndexCheck implements AutoCloseable {
     private final IndexSuspects suspects;
     private final IntUnaryOperator records;
     private final SearchStore.Scan scan;
+    private final IndexComparison comparison;
     private final Deque<Listed> unread = new ArrayDeque<>();
 
     private IndexCheck(Index index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
@@ -51,6 +52,7 @@ final class IndexCheck implements AutoCloseable {
                 Feed.Stamp::key,
                 this::findInIndex);
         this.scan = index.store().scan(layout, shard, index.slicing().shards(), since);
+        this.comparison = new IndexComparison(index, layout, scan, suspects);
     }
 
     /** Absent until every shard has begun the round: the scan must see all their copies. */
@@ -99,7 +101,7 @@ final class IndexCheck implements AutoCloseable {
     private int compareChunk(int size) {
         List<Listed> documents = take(size);
         try {
-            new IndexComparison(index, layout, scan, suspects).compare(documents);
+            comparison.compare(documents);
             return documents.size();
         } catch (RuntimeException failure) {
             // A chunk that gave way to a lock is run again.

@@ -18,7 +18,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Compares a layout's documents with their records at first sight, and passes on those that may differ. */
-record IndexComparison(Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects) {
+record IndexComparison(
+        Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects, DigestedKeys digests) {
+
+    IndexComparison(Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects) {
+        this(index, layout, scan, suspects, new DigestedKeys(index, layout));
+    }
 
     /** Gives {@code work} the documents of those records that the layout does not hold at these versions, a batch at a time. */
     static void atOtherVersions(
@@ -39,9 +44,16 @@ record IndexComparison(Index index, IndexLayout layout, SearchStore.Scan scan, I
     void compare(List<Listed> documents) {
         Set<String> unclaimed = HashSet.newHashSet(documents.size());
         Map<Integer, List<List<String>>> byShard = new TreeMap<>();
+        DigestedKeys.Found digested = digests.find(
+                documents.stream().map(Listed::id).filter(Documents::isDigest).toList());
+        unclaimed.addAll(digested.keys().keySet());
+        unclaimed.addAll(digested.strangers());
         for (Listed document : documents) {
-            unclaimed.add(document.id());
+            if (!Documents.isDigest(document.id())) {
+                unclaimed.add(document.id());
+            }
             Documents.keyOf(document.id(), index.slicing().keyColumns().size())
+                    .or(() -> Optional.ofNullable(digested.keys().get(document.id())))
                     .ifPresent(key -> ownerOf(key)
                             .ifPresent(owner -> byShard.computeIfAbsent(owner, _ -> new ArrayList<>())
                                     .add(key)));

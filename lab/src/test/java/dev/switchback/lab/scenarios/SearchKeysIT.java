@@ -3,6 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.SearchServer;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,15 +34,7 @@ class SearchKeysIT extends Scenario {
     @ValueSource(strings = {"owner", "owner, path"})
     void eachKeyHasADocumentOfItsOwnWithItsNumbersExact(String keyColumns) {
         boolean composite = keyColumns.contains(",");
-        cluster.shards()
-                .execute("CREATE TABLE files (owner text, path text, size numeric, PRIMARY KEY (" + keyColumns + "))");
-        operator.run("adopt", cluster.file("dataset.yaml", """
-                dataset: files
-                store: main
-                tables: {files: {record_key: [%s]}}
-                placement: {column: owner, rule: hash}
-                """.formatted(keyColumns)));
-        Records files = cluster.router(0, "files");
+        Records files = adoptFiles(keyColumns);
         Searches searches = new Searches(files, "files");
         List<List<String>> keys = new ArrayList<>(ODD.stream()
                 .map(odd -> composite ? List.of(odd, odd) : List.of(odd))
@@ -64,6 +58,40 @@ class SearchKeysIT extends Scenario {
         run("cutover");
         expectSizes(searches, sizes);
         operator.run("verify", "files");
+    }
+
+    @Test
+    void aKeyThatCanBeNoIdIsFoundAndVerifiedUnderItsDigest() {
+        Records files = adoptFiles("owner");
+        Searches searches = new Searches(files, "files");
+        String longKey = "k".repeat(600);
+        files.put(longKey + "kept", "{\"size\": 1}").expect(201);
+        operator.run("start", plan(migration), "--wait");
+        files.put(longKey + "gone", "{\"size\": 2}").expect(201);
+        assertThat(searches.search(Searches.EVERYTHING).json().findValuesAsString("owner"))
+                .hasSize(2);
+        files.delete(longKey + "gone").expect(204);
+        operator.run("verify", "files");
+
+        String index = operator.status("files").index().layouts().getFirst().concreteIndex();
+        SearchServer.of(cluster.fleet())
+                .web()
+                .call("PUT", "/" + index + "/_doc/switchback-key-" + "0".repeat(64), "{\"owner\": \"nobody\"}");
+        operator.run("repair", "files", "--wait");
+        assertThat(searches.search(Searches.EVERYTHING).json().findValuesAsString("owner"))
+                .containsExactly(longKey + "kept");
+    }
+
+    private Records adoptFiles(String keyColumns) {
+        cluster.shards()
+                .execute("CREATE TABLE files (owner text, path text, size numeric, PRIMARY KEY (" + keyColumns + "))");
+        operator.run("adopt", cluster.file("dataset.yaml", """
+                dataset: files
+                store: main
+                tables: {files: {record_key: [%s]}}
+                placement: {column: owner, rule: hash}
+                """.formatted(keyColumns)));
+        return cluster.router(0, "files");
     }
 
     private static void write(Records files, List<String> key, Map<String, String> sizes) {
