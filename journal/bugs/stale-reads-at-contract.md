@@ -37,6 +37,9 @@ a further epoch from the controllers and a change of the model. Test: `LongTrans
 
 ## Left
 A superuser and a role with `BYPASSRLS` can dump the last rows until the drop (`contract-superuser-copies-stale-rows`). Only another name for the table would stop them.
+[A trial](stale-reads-at-contract.patch) moved the tables into our schema under the shutter's lock. `COPY` then failed, but contract never ended, with `table "boxes" does not exist`.
+That step could be taught the new names. What cannot be mended so is that the lock comes with a server's first link, while its other links still write the tables by name.
+A rename after the last link needs the lock again, which the backup of this check holds. So a real fix has all of a server's links close in one transaction, with the rename. That changes the protocol, and is not built.
 So can the owner of a table with a restrictive policy, which would hide rows from us if it were forced.
 The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release. It passes on 15 and 18.
 
