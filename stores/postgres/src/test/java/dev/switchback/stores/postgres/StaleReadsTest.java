@@ -1,11 +1,14 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,6 +35,30 @@ class StaleReadsTest {
                 Declaring.asRefused(() -> rig.rehearse(plan), rig.database);
             }
             assertThatCode(() -> rig.rehearse(plan)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void oneThatComesDuringTheSplitIsAFaultUntilItIsDeclared() throws SQLException {
+        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM staff"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+                .adopt()) {
+            rig.expand(plan("REFERENCES terms ON DELETE CASCADE", "'same'"))
+                    .copy()
+                    .verify();
+            assertThat(rig.mirror().faults()).isEmpty();
+
+            rig.database.alter("CREATE TRIGGER late AFTER DELETE ON years FOR EACH ROW EXECUTE FUNCTION look()");
+            Blocker fault = rig.mirror().faults().getFirst();
+            assertThat(fault.message()).contains("trigger late on public.years");
+
+            rig.database.alter(fault.next().substring(fault.next().indexOf("COMMENT ON")));
+            assertThat(rig.mirror().faults()).isEmpty();
+
+            rig.cutOver()
+                    .database
+                    .alter("CREATE OR REPLACE FUNCTION look() RETURNS trigger LANGUAGE plpgsql"
+                            + " AS 'BEGIN PERFORM terms FROM staff; RETURN NULL; END'");
+            assertThat(rig.mirror().faults()).extracting(Blocker::code).containsExactly("undeclared");
         }
     }
 

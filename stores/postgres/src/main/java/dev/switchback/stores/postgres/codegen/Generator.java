@@ -17,7 +17,7 @@ import java.util.List;
 /** Asks each feature for its functions and triggers. It alone knows them all, and their order. */
 public record Generator(Blueprint blueprint) {
     /** The functions whose text depends on what the server says. */
-    private record Asked(String ownZone, String facts, String fill) {}
+    private record Asked(String ownZone, String facts, String fill, String lags) {}
 
     /** Creates the code schema and its functions. It locks none of the user's tables. */
     public void createFunctions(Session session) {
@@ -32,7 +32,8 @@ public record Generator(Blueprint blueprint) {
         Asked asked = new Asked(
                 OwnZone.functions(session, names),
                 new Facts(blueprint).functions(session),
-                records instanceof LayoutCode layouts ? new FillCode(blueprint).function(session, layouts) : "");
+                records instanceof LayoutCode layouts ? new FillCode(blueprint).function(session, layouts) : "",
+                new Lags(session, blueprint.old(), blueprint).function());
         session.execute(
                 "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
         new Neighbours(session, names).afterCreatingFunctions(blueprint.old().tableNames());
@@ -65,6 +66,7 @@ public record Generator(Blueprint blueprint) {
                 new Trust(keys.names()).functions(blueprint),
                 new TriggerCode(blueprint).functions(records),
                 asked.fill(),
+                asked.lags(),
                 new Arrivals(blueprint).functions(records),
                 new Keyless(blueprint).functions(),
                 new MovedRows(blueprint).functions(),

@@ -20,6 +20,7 @@ import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Carry;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Lags;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
@@ -30,6 +31,7 @@ import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.Refit;
 import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.StaleReads;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -156,7 +158,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                     .map(each -> Blocker.of(each.code(), each.message(), AlterationSurvey.MAP_IT))
                     .toList()));
         }
-        new StaleReads(session, blueprint.old(), blueprint).requireNone();
+        new StaleReads(session, new Lags(session, blueprint.old(), blueprint).all()).requireNone();
         Carry carry = new Carry(blueprint, new Changes(session, names()).found());
         requireSameRecords(
                 session,

@@ -2,9 +2,11 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Phrase;
+import dev.switchback.stores.postgres.catalog.TriggerText;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

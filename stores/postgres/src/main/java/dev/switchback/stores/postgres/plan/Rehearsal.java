@@ -21,6 +21,7 @@ import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.codegen.Lags;
 import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Conversions;
@@ -31,6 +32,7 @@ import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.shard.HandoverCheck;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.PlanCheck;
+import dev.switchback.stores.postgres.shard.StaleReads;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -126,7 +128,7 @@ public record Rehearsal(
         }
         Blueprint blueprint = alone.beside(session, next, expansion, false);
         Rehearsal sample = of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK);
-        new StaleReads(session, old, blueprint).requireNone();
+        new StaleReads(session, new Lags(session, old, blueprint).all()).requireNone();
         return new Outcome(sample, old, blueprint, dependents, id, !shadowed, handover);
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.sql.Refusals;

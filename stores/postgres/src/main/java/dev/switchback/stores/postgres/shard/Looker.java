@@ -105,7 +105,9 @@ public record Looker(Site site) {
                         seen.open(),
                         seen.verifiedRound(),
                         Stream.concat(
-                                        Keyless.fault(session, site.names()).stream(),
+                                        Stream.concat(
+                                                Keyless.fault(session, site.names()).stream(),
+                                                StaleReads.faults(session, site.names()).stream()),
                                         Flagged.faults(
                                                 seen.misfits(),
                                                 seen.differences(),

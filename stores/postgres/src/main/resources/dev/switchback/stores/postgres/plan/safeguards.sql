@@ -18,4 +18,5 @@ above(relation) AS (
   SELECT oid FROM pg_class WHERE relname = ? AND relkind IN ('r', 'p')
   UNION SELECT parent FROM above JOIN action ON child = relation),
 below(relation) AS (TABLE above UNION SELECT child FROM below JOIN action ON parent = relation)
-SELECT relation::regclass::text FROM (TABLE below UNION SELECT unnest(?::text[]::regclass[])::oid) tied ORDER BY 1
+SELECT relation::regclass::text FROM (TABLE below UNION SELECT to_regclass(unnest(?::text[]))::oid) tied
+WHERE relation IS NOT NULL ORDER BY 1

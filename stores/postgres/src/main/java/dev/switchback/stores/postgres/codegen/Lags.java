@@ -1,77 +1,73 @@
-package dev.switchback.stores.postgres.plan;
+package dev.switchback.stores.postgres.codegen;
 
-import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Phrase;
 import dev.switchback.stores.postgres.catalog.Probe;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * In a split, two things reach the other layout only when their statement ends: a foreign key's action that one layout
- * alone has, and a write to a shared column that a new table copies. No trigger of that statement may read that layout.
+ * alone has, and a write to a shared column that a new table copies.
  *
  * @param real the old layout, where the blueprint may have its copies
  */
-record StaleReads(Session session, Mapping real, Blueprint blueprint) {
+public record Lags(Session session, Mapping real, Blueprint blueprint) {
     private static final Pattern ACTION = Pattern.compile(" ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
 
-    /** The triggers of tables that are tied to {@code written}, by its short name, may find {@code stale} behind. */
-    private record Lag(String written, List<MappedTable> stale, String cause) {}
+    /**
+     * The triggers of tables that are tied to {@code written} may find the {@code stale} ones behind. Those are short names.
+     *
+     * @param tables those of both layouts
+     */
+    public record Lag(String written, List<String> stale, String cause, List<String> tables) {}
 
-    void requireNone() {
-        List<Lag> lags = Stream.concat(ofActions(), ofCopies()).toList();
-        if (lags.isEmpty()) {
-            return;
-        }
-        Definitions definitions = new Definitions(session, List.of(), List.of());
-        Refusals refusals = new Refusals();
-        Set<String> asked = new HashSet<>();
-        for (Lag lag : lags) {
-            Set<String> names = lag.stale().stream().map(MappedTable::field).collect(Collectors.toSet());
-            session.texts(new Scope().render("plan/safeguards#tied_by_actions"), lag.written(), ownTables()).stream()
-                    .flatMap(table -> definitions.attachments(table).stream())
-                    .filter(each -> each.kind() == Attachment.Kind.TRIGGER)
-                    .map(trigger -> TriggerText.of(definitions, trigger))
-                    .filter(text -> text.isOpaque()
-                            || text.names(names)
-                            || text.tablesAndViews()
-                                    .anyMatch(each -> !each.type().equals("table") || each.partitionOf() != null))
-                    .filter(text -> asked.add(text.trigger().label()))
-                    .forEach(text -> text.lacking("needs no mirrored value")
-                            .ifPresent(declaration -> refusals.add(
-                                    Declaration.CODE,
-                                    "the " + text.trigger().label() + " may read "
-                                            + String.join(", ", new TreeSet<>(names))
-                                            + ", which is behind until the statement ends, after " + lag.cause(),
-                                    "have it read the table that is written or, if it needs no such value, declare so"
-                                            + " where it is made: " + declaration.statement())));
-        }
-        definitions.restoreSearchPath();
-        refusals.throwIfAny();
+    public List<Lag> all() {
+        return Stream.concat(ofActions(), ofCopies()).toList();
     }
 
-    private String[] ownTables() {
-        return Stream.concat(
-                        real.tableNames().stream(),
-                        blueprint.newTables().stream().map(MappedTable::name))
-                .toArray(String[]::new);
+    /** Keeps them with the functions, since a look has no blueprint. */
+    String function() {
+        List<Lag> lags = blueprint.migration() == null ? List.of() : all();
+        return lags.isEmpty()
+                ? ""
+                : blueprint
+                        .scope()
+                        .with(
+                                "lags",
+                                Sql.textArray(lags.stream().map(Json::text).toList()))
+                        .fill(
+                                "CREATE FUNCTION ${code}.lags() RETURNS text[] LANGUAGE sql IMMUTABLE AS $switchback$ SELECT ${lags} $switchback$;");
+    }
+
+    public static List<Lag> kept(Session session, Names names) {
+        return session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".lags")
+                ? session.texts(names.scope().fill("SELECT unnest(${code}.lags())")).stream()
+                        .map(lag -> Json.read(lag, Lag.class))
+                        .toList()
+                : List.of();
+    }
+
+    private Lag lag(String written, List<MappedTable> stale, String cause) {
+        return new Lag(
+                written,
+                stale.stream().map(MappedTable::field).toList(),
+                cause,
+                Stream.concat(
+                                real.tableNames().stream(),
+                                blueprint.newTables().stream().map(MappedTable::name))
+                        .toList());
     }
 
     /** A key within a record, or one that the other layout has too, leaves the two alike. */
@@ -102,8 +98,7 @@ record StaleReads(Session session, Mapping real, Blueprint blueprint) {
                         .noneMatch(other -> Phrase.lastName(other.parent()).equals(Phrase.lastName(key.parent()))
                                 && other.columns().equals(key.columns())
                                 && actionOf(other).equals(actionOf(key))))
-                .map(key ->
-                        new Lag(Phrase.lastName(key.parent()), stale, "the action of the foreign key " + key.name()));
+                .map(key -> lag(Phrase.lastName(key.parent()), stale, "the action of the foreign key " + key.name()));
     }
 
     private boolean isWithinARecord(Table.ForeignKey key) {
@@ -130,7 +125,7 @@ record StaleReads(Session session, Mapping real, Blueprint blueprint) {
                         Table.names(Probe.fieldsRead(session, blueprint.old().fields(), table.rows())).stream()
                                 .filter(shared::contains)
                                 .limit(1)
-                                .map(field -> new Lag(
+                                .map(field -> lag(
                                         table.field(), List.of(table), "a write to " + field + ", which it copies")));
     }
 

@@ -1,7 +1,5 @@
-package dev.switchback.stores.postgres.plan;
+package dev.switchback.stores.postgres.catalog;
 
-import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Collection;
 import java.util.List;
@@ -15,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param object as {@code COMMENT ON} names it
  */
-record Declaration(String object, String words) {
-    static final String CODE = "undeclared";
+public record Declaration(String object, String words) {
+    public static final String CODE = "undeclared";
 
     /** It ends in a mark of the functions' text, and so lapses when one of them changes. */
-    static Declaration of(Attachment trigger, Collection<Definition> reached, String words) {
+    public static Declaration of(Attachment trigger, Collection<Definition> reached, String words) {
         List<String> bodies = reached.stream()
                 .flatMap(each -> Stream.ofNullable(each.body()))
                 .map(body -> body.replaceAll("\\s+", ""))
@@ -30,11 +28,11 @@ record Declaration(String object, String words) {
                 "%s (%08x)".formatted(words, bodies.hashCode()));
     }
 
-    boolean isIn(@Nullable String comment) {
+    public boolean isIn(@Nullable String comment) {
         return Objects.toString(comment, "").contains(text());
     }
 
-    String statement() {
+    public String statement() {
         return "COMMENT ON " + object + " IS " + Sql.literal(text()) + ";";
     }
 

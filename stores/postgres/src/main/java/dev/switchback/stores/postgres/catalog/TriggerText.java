@@ -1,10 +1,5 @@
-package dev.switchback.stores.postgres.plan;
+package dev.switchback.stores.postgres.catalog;
 
-import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Definition;
-import dev.switchback.stores.postgres.catalog.Definitions;
-import dev.switchback.stores.postgres.catalog.Phrase;
-import dev.switchback.stores.postgres.catalog.SqlText;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,14 +13,14 @@ import java.util.stream.Stream;
  * @param own its function, and those of its condition
  * @param reached those, and whatever they name at any depth
  */
-record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> reached) {
+public record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> reached) {
     private static final String[] RUNNING_TEXT = {
         "execute", "query_to_xml", "ts_stat", "ts_rewrite", "dblink", "dblink_exec", "crosstab"
     };
     private static final Pattern KNOWN_LANGUAGE = Pattern.compile("(?m)^ LANGUAGE (sql|plpgsql|c|internal)$");
 
     /** Its own table is among its needs if it has a condition, which reads only the row. */
-    static TriggerText of(Definitions definitions, Attachment trigger) {
+    public static TriggerText of(Definitions definitions, Attachment trigger) {
         List<Definition> own = definitions.of(trigger.needs()).stream()
                 .filter(each -> !each.holdsRows())
                 .toList();
@@ -33,7 +28,7 @@ record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> rea
     }
 
     /** Whether it may use tables that it does not name. */
-    boolean isOpaque() {
+    public boolean isOpaque() {
         return bodies().flatMap(body -> Phrase.statements(body).stream())
                         .flatMap(Phrase::withInner)
                         .anyMatch(TriggerText::runsText)
@@ -44,7 +39,7 @@ record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> rea
                                 .find());
     }
 
-    boolean names(Set<String> words) {
+    public boolean names(Set<String> words) {
         return bodies().flatMap(body -> SqlText.mentions(body).stream())
                 .anyMatch(mention -> words.contains(mention.name()));
     }
@@ -59,12 +54,12 @@ record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> rea
                 || phrase.placesOf("do").anyMatch(place -> !phrase.at(place + 1).is("nothing", "update"));
     }
 
-    Stream<Definition> tablesAndViews() {
+    public Stream<Definition> tablesAndViews() {
         return reached.stream().filter(Definition::holdsRows);
     }
 
     /** That declaration, unless it has been made. */
-    Optional<Declaration> lacking(String words) {
+    public Optional<Declaration> lacking(String words) {
         return Optional.of(Declaration.of(trigger, reached, words)).filter(each -> !each.isIn(trigger.after()));
     }
 }
