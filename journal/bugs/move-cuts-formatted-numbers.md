@@ -33,3 +33,10 @@ Only a remainder of the sequence's value itself is now left out, and not under `
 That narrowing was a regression: `(nextval(...) - 1) % 4 + 1` capped the old sequence at 8,205 again (`links-round-robin-from-one-caps-sequence`). And `n := n * 10 + n % 7` still hid an `lpad`
 (`links-appended-check-digit-hides-cut-number`). A later tester of fixes (a model) found both. Each remainder whose left side holds the value is now cut out of the text, and the statement or
 the variable counts if the value is still there. Three cases of `MovedBehaviourTest` failed before that. The tester also saw `lpad((nextval(...) % 100)::text, 2, '0')` refused, though it always fits.
+
+## Through a variable, or in a child table
+`n := NEW.number` followed by `lpad(n::text, 6, '0')` was missed, and so was a child table that cut its parent's number. The query now follows the
+value: along foreign keys and inheritance, and within a trigger to each variable that is assigned or selected from it. Six cases of `MovedBehaviourTest` cover that.
+
+The owning table's rule, that any function of the value counts, was not extended to children: most of their triggers look the parent up by that
+value, and would all have been refused. There only a known cut counts. A cut in a table that stays behind, or inside a function that a child's trigger calls, is still missed.

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
@@ -32,6 +33,8 @@ class MovedBehaviourTest {
                 "NEW.number := nextval('counter'); UPDATE things SET code = to_char(number, 'FM000000') WHERE id = NEW.id",
                 "NEW.number := nextval('counter'); SELECT right('00000' || NEW.number, 6) INTO NEW.code",
                 "NEW.number := nextval('counter'); NEW.code := NEW.number % 1000000",
+                "DECLARE n bigint; BEGIN NEW.number := nextval('counter'); n := NEW.number; NEW.code := lpad(n::text, 6, '0'); END",
+                "NEW.number := nextval('counter'); DECLARE a bigint := NEW.number; b bigint; BEGIN SELECT a + 1 INTO b; NEW.code := b % 1000000; END",
                 "NEW.code := formatted(nextval('counter'))",
                 "NEW.code := to_char(now(), 'YY') || lpad(currval('counter')::text, 6, '0')",
                 "NEW.code := right('000000' || nextval('public.counter'), 6)",
@@ -55,6 +58,48 @@ class MovedBehaviourTest {
             assertThat(rig.next.getFirst().texts("SELECT nextval('counter') BETWEEN 1000 AND 500000"))
                     .containsExactly("t");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE lines ADD shown text GENERATED ALWAYS AS (lpad(thing::text, 6, '0')) STORED",
+                "NEW.label := to_char(NEW.thing, 'FM000000')",
+                "DECLARE n text := NEW.thing::text; BEGIN NEW.label := right(n, 6); END",
+                "DECLARE n bigint; BEGIN SELECT number FROM things WHERE code = NEW.label INTO n; NEW.label := n % 1000; END"
+            })
+    void aNumberThatAChildTableCutsShortIsRefused(String numbering) throws SQLException {
+        try (PlanningRig rig = withChild(numbering)) {
+            assertThatThrownBy(rig::plan)
+                    .hasMessageContainingAll(
+                            numbering.startsWith("ALTER") ? "lines.shown" : "fill()", "public.counter MAXVALUE");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NEW.label := (SELECT upper(code) FROM things WHERE number = NEW.thing)",
+                "DECLARE c text; BEGIN SELECT code INTO c FROM things WHERE number = NEW.thing; NEW.label := left(c, 3); END",
+                "DECLARE c text := (SELECT code FROM things WHERE number = NEW.thing); BEGIN NEW.label := left(c, 3); END"
+            })
+    void aChildThatOnlyLooksItsParentUpCutsNothing(String lookUp) throws SQLException {
+        try (PlanningRig rig = withChild(lookUp)) {
+            assertThatCode(rig::plan).doesNotThrowAnyException();
+        }
+    }
+
+    private static PlanningRig withChild(String code) throws SQLException {
+        ObjectNode spec = spec("""
+                ALTER TABLE things ALTER number SET DEFAULT nextval('counter'), ADD UNIQUE (id, number);
+                CREATE TABLE lines (id integer PRIMARY KEY REFERENCES things, thing bigint, label text,
+                                    FOREIGN KEY (id, thing) REFERENCES things (id, number));
+                """
+                + (code.startsWith("ALTER")
+                        ? code
+                        : TRIGGER.replace("ON things", "ON lines").formatted(code, "")));
+        spec.withObjectProperty("dataset").putArray("lines").add("id");
+        return new PlanningRig(spec);
     }
 
     @Test

@@ -37,8 +37,37 @@ SELECT DISTINCT sequence::regclass::text, coalesce(pg_partition_root(attrelid), 
 FROM (${drawn}) drawn ORDER BY 1, 2, 3, 4
 
 -- name: computed
-WITH s AS (SELECT oid, relname FROM pg_class WHERE oid = to_regclass(?)),
+WITH RECURSIVE s AS (SELECT oid, relname FROM pg_class WHERE oid = to_regclass(?)),
 drawn AS (SELECT * FROM (${drawn}) drawn WHERE sequence = (SELECT oid FROM s)),
+-- The columns that get the values, also by a foreign key or as a partition's or an heir's.
+carriers(relation, name) AS (
+  SELECT attrelid, attname FROM drawn
+  UNION
+  SELECT child.* FROM carriers JOIN pg_attribute a ON (a.attrelid, a.attname) = (relation, name), LATERAL (
+    SELECT inhrelid, name FROM pg_inherits WHERE inhparent = relation
+    UNION ALL
+    SELECT conrelid, c.attname FROM pg_constraint
+    JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, conkey[array_position(confkey, a.attnum)])
+    WHERE confrelid = relation) child),
+-- The triggers and generated columns of those tables, each with every word that stands for the value in it.
+words(class, id, part, code, word) AS (
+  SELECT code.*, name::text FROM carriers JOIN pg_class r ON r.oid = relation, LATERAL (
+    SELECT p.tableoid, p.oid, 0, p.prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND NOT tgisinternal
+    WHERE tgrelid = relation OR (tgrelid IN (SELECT relation FROM carriers) AND strpos(p.prosrc, r.relname) > 0)
+    UNION ALL
+    SELECT r.tableoid, adrelid, adnum, pg_get_expr(adbin, adrelid)
+    FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+    WHERE adrelid = relation AND attgenerated <> '' AND (relation, name) NOT IN (SELECT attrelid, attname FROM drawn)
+    ) code
+  UNION
+  -- A variable that is assigned or selected from such a word, but not one that is only looked up by it.
+  SELECT class, id, part, code, coalesce(m[1], m[4]) FROM words, regexp_matches(
+    regexp_replace(code, '--[^\n]*', '', 'g'),
+    $re$(?ix) (?:;|\m(?:declare|begin|then|else|loop)\M) \s* (?!(?:if|elsif|when|while|declare|begin)\M) (\w+)
+              (?:\s+[\w\s.%(),]*(?::=|\mdefault\M) | \s*:?=) ([^;]*)
+            | \mselect\M ([^;]*) \minto\s+(?:strict\s+)? (\w+)\M(?!\.)$re$, 'g') m
+  WHERE regexp_replace(coalesce(m[2], m[3]), '\mfrom\M.*', '', 'i')
+        ~* ('\m' || regexp_replace(word, '(\W)', '\\\1', 'g') || '\M')),
 found(class, id, part) AS (
   -- Text with room for any number, alone or after a prefix, does as well as an integer.
   SELECT 'pg_class'::regclass::oid, attrelid, attnum::integer FROM drawn
@@ -56,11 +85,11 @@ found(class, id, part) AS (
                       '(?i)(?:;|\m(?:begin|then|else|loop))\s*(?:--[^\n]*\n\s*)*new\.\S+\s*:?=([^;]*\([^;]*)', 'g') m
   WHERE m[1] ~* ('\mnew\."?' || regexp_replace(attname, '(\W)', '\\\1', 'g') || '\M')
   UNION
-  -- Any other statement of a trigger that cuts or folds that column, such as an UPDATE after the insert.
-  SELECT p.tableoid, p.oid, 0 FROM drawn JOIN pg_trigger ON tgrelid = attrelid JOIN pg_proc p ON p.oid = tgfoid,
-       concat('"?\m', regexp_replace(attname, '(\W)', '\\\1', 'g'), '\M"?') word
-  WHERE p.prosrc ~* ('\m([lr]pad|left|right|substr|substring|to_char|mod)\s*\(([^;)]|\([^;()]*\))*' || word)
-     OR p.prosrc ~* ('\mnew\.' || word || '\s*(%|&|::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
+  -- Any other code that cuts or folds the value, such as an UPDATE after the insert.
+  SELECT class, id, part FROM words, concat('"?\m', regexp_replace(word, '(\W)', '\\\1', 'g'), '\M"?') pattern
+  WHERE code ~* ('\m([lr]pad|left|right|substr|substring|to_char|mod)"?\s*\(([^;)]|\([^;()]*\))*' || pattern)
+     OR regexp_replace(code, '''[^''\n]*''', '', 'g')
+        ~* (pattern || '\s*(%(?!(row)?type\M)|&|::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
   UNION
   SELECT p.tableoid, p.oid, 0 FROM s, pg_proc p
   WHERE p.oid >= 16384 AND strpos(lower(p.prosrc), lower(s.relname)) > 0
