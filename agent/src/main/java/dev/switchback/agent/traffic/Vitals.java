@@ -17,6 +17,9 @@ public final class Vitals {
     /** What a call may have waited by the time it is first seen overdue. Any more, and this process stood still. */
     private static final Duration UNSEEN = Duration.ofMillis(450);
 
+    /** A new process loads its client and connects during its first calls, which on a busy machine takes seconds. */
+    private static final Duration FIRST_ANSWER = Duration.ofSeconds(10);
+
     /** The pings of one store. */
     public interface Pings {
         /** They stop soon after the last of these calls. */
@@ -57,7 +60,7 @@ public final class Vitals {
             answers = heard;
             answeredNanos = now;
         }
-        boolean silent = now - answeredNanos >= limit.toNanos();
+        boolean silent = now - answeredNanos >= (heard == 0 ? FIRST_ANSWER : limit).toNanos();
         Duration ofWrite = write.of(writes, now);
         Duration ofLook = look.of(looks, now);
         if (ofWrite.compareTo(leeway.patience()) >= 0 || isLost(writes, ofWrite, limit, silent)) {

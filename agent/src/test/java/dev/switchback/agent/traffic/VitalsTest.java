@@ -23,10 +23,24 @@ class VitalsTest {
 
     @Test
     void aStoreThatAnswersNothingIsLostAtTheLimitWithOrWithoutWrites() {
-        store.answering = false;
+        fallSilent();
 
         assertThat(timeUntilLostInACall(writes)).contains(LIMIT);
         assertThat(timeUntilLostInACall(looks)).contains(LIMIT.plus(STEP));
+    }
+
+    @Test
+    void aFirstCallThatIsSlowIsNoSilence() {
+        store.answering = false;
+
+        assertThat(timeUntilLostInACall(looks)).contains(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void noWriterWaitsLongerForAFirstCall() {
+        store.answering = false;
+
+        assertThat(timeUntilLostInACall(writes)).contains(Pending.PATIENCE);
     }
 
     @Test
@@ -37,7 +51,7 @@ class VitalsTest {
 
     @Test
     void silenceDoesNotCountWhileTheShardIsSilentToo() {
-        store.answering = false;
+        fallSilent();
         shard.answering = false;
 
         writes.during(() -> {
@@ -50,7 +64,7 @@ class VitalsTest {
 
     @Test
     void aCallThatWasUnderWayWhileThisProcessStoodStillHasNotHung() {
-        store.answering = false;
+        fallSilent();
 
         writes.during(() -> {
             nowNanos += LONG.toNanos();
@@ -83,6 +97,12 @@ class VitalsTest {
         });
 
         assertThat(store.wanted || shard.wanted).isFalse();
+    }
+
+    private void fallSilent() {
+        store.answers++;
+        assertThat(vitals.loss(LIMIT, writes, looks)).isEmpty();
+        store.answering = false;
     }
 
     private void fail(Kind kind) {
