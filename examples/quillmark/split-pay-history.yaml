@@ -16,6 +16,6 @@ to:
       rows: SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
   record: |
     SELECT e.id, e.name,
-           (SELECT coalesce(jsonb_agg(jsonb_build_object('period', period, 'gross', gross) ORDER BY period), '[]')
-            FROM pay_periods WHERE employee_id = e.id) AS pay_history
+           to_jsonb(ARRAY(SELECT p FROM (SELECT period, gross FROM pay_periods WHERE employee_id = e.id) p
+                          ORDER BY period)) AS pay_history
     FROM employees e

@@ -60,9 +60,27 @@ class ChangedKeysTest {
             jsonb_build_object('n', i.place, 'product', product, 'price', price * 1) | items AS i                 | true
             """)
     void howeverTheRecordIsSpelled(String element, String source, boolean freesThePrice) throws SQLException {
+        refusesRenumbering(
+                "(SELECT coalesce(jsonb_agg(%s ORDER BY 1), '[]') FROM %s WHERE order_id = o.id)"
+                        .formatted(element.replace("++", "||"), source),
+                freesThePrice);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            place AS n, product, price
+            i.product, price * 1 AS price, i.place n
+            """)
+    void alsoAsAnArrayOfRows(String columns) throws SQLException {
+        refusesRenumbering(
+                "to_jsonb(ARRAY(SELECT p FROM (SELECT %s FROM items i WHERE order_id = o.id) p ORDER BY n))"
+                        .formatted(columns),
+                true);
+    }
+
+    private static void refusesRenumbering(String lines, boolean freesThePrice) throws SQLException {
         ObjectNode plan = ((ObjectNode) items("place", "(order_id, product)"))
-                .put("record", """
-                SELECT o.id, (SELECT coalesce(jsonb_agg(%s ORDER BY 1), '[]') FROM %s WHERE order_id = o.id) AS lines FROM orders o""".formatted(element.replace("++", "||"), source))
+                .put("record", "SELECT o.id, " + lines + " AS lines FROM orders o")
                 .put(
                         "normalize",
                         "SELECT id, (SELECT coalesce(jsonb_agg(l ORDER BY l -> 'n'), '[]') FROM jsonb_array_elements(lines) l) AS lines FROM record");

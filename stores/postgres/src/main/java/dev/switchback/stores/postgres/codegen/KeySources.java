@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Phrase;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,14 +19,65 @@ record KeySources(MappedTable table, Collection<String> keys) {
     private static final String EVERYTHING = "*";
 
     List<String> in(String record) {
-        List<Phrase> readers = Phrase.statements(record).stream()
-                .flatMap(Phrase::withInner)
+        List<Phrase> all =
+                Phrase.statements(record).stream().flatMap(Phrase::withInner).toList();
+        IdentityHashMap<Phrase, Phrase> narrowed = new IdentityHashMap<>();
+        all.stream()
+                .flatMap(KeySources::arraysOfRows)
+                .forEach(array -> narrowed.put(array.at(3).inside(), withoutOtherFields(array)));
+        List<Phrase> readers = all.stream()
+                .map(query -> narrowed.getOrDefault(query, query))
                 .filter(query -> places(query).findAny().isPresent())
                 .toList();
         List<String> words = readers.stream().flatMap(this::wordsThatCount).toList();
         return table.storedNames().stream()
                 .filter(column -> readers.isEmpty() || words.contains(EVERYTHING) || words.contains(column))
                 .toList();
+    }
+
+    /** The queries in {@code to_jsonb(ARRAY(SELECT p FROM (SELECT ...) p ORDER BY ...))}. */
+    private static Stream<Phrase> arraysOfRows(Phrase phrase) {
+        return phrase.placesOf("to_jsonb", "to_json")
+                .mapToObj(place -> phrase.at(place + 1).inside())
+                .filter(argument -> argument.is("array", "("))
+                .map(argument -> argument.at(1).inside())
+                .filter(query -> query.from(0, "order")
+                        .is(
+                                "select",
+                                query.at(1).text(),
+                                "from",
+                                "(",
+                                query.at(1).text()))
+                .filter(query -> query.at(3).inside().at(0).is("select"));
+    }
+
+    /** Its inner query, less the columns that are only passed on as fields other than the keys. */
+    private Phrase withoutOtherFields(Phrase array) {
+        Phrase inner = array.at(3).inside();
+        List<String> ordering = array.from(5)
+                .withInner()
+                .flatMap(each -> each.terms().stream())
+                .map(Phrase.Term::text)
+                .toList();
+        if (ordering.contains(array.at(1).text())
+                || inner.placesOf("distinct", "group", "order", "union", "except", "intersect")
+                        .findAny()
+                        .isPresent()) {
+            return inner;
+        }
+        Phrase selected = inner.from(1, "from");
+        List<Phrase.Term> terms = new ArrayList<>(inner.terms().subList(0, 1));
+        for (Phrase item : selected.items()) {
+            String field = item.at(item.size() - 1).text();
+            boolean isNamed = table.storedNames().contains(field)
+                    && (item.size() == 1 || item.is(item.at(0).text(), ".", field));
+            if (!(isNamed || item.at(item.size() - 2).is("as")) || keys.contains(field) || ordering.contains(field)) {
+                terms.addAll(item.terms());
+                terms.add(new Phrase.Term(",", new Phrase(List.of())));
+            }
+        }
+        terms.addAll(inner.from(1 + selected.size()).terms());
+        return new Phrase(terms);
     }
 
     private IntStream places(Phrase query) {
