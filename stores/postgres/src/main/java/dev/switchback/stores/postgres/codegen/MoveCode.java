@@ -166,6 +166,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("recordsBetween", records.recordsBetween(record, inLink(keyFields)))
                 .with("versionsName", Sql.literal(names.state() + ".versions"))
                 .with("hashOfT", hash())
+                .with("chunkEndByOneScan", new ChunkEndCode(blueprint, records).statement(inLink(keyFields)))
                 .with("hashesBetween", records.recordsBetween(hash(), inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
                 .with("keyOfR", Sql.columns("r.", keyFields))

@@ -10,9 +10,13 @@ CREATE FUNCTION ${code}.chunk_end(_link integer, _after ${code}.key, _upto ${cod
 #variable_conflict use_column
 DECLARE
   _skip bigint := _size::bigint * ${linksPerShard} - 1;
-  _own ${code}.key[] := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_between(_after, _upto, _skip + 1)) k WHERE ${linkOfK} = _link);
-  _fitting integer := ${code}.parcelful(_own);
+  _own ${code}.key[];
+  _fitting integer;
 BEGIN
+${chunkEndByOneScan}
+  _own := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_between(_after, _upto, _skip + 1)) k
+                WHERE ${linkOfK} = _link);
+  _fitting := ${code}.parcelful(_own);
   IF _fitting IS NOT NULL THEN
     RETURN _own[_fitting];
   END IF;
@@ -370,6 +374,10 @@ BEGIN
   PERFORM ${code}.require_reconciling(_link, _epoch);
   RETURN ${code}.pack_keys(_link, _parts);
 END $switchback$;
+
+-- name: chunk_end_by_one_scan
+  -- Loading each record by its key, to measure its text, would cost more than copying it.
+  RETURN (SELECT key FROM (${running}) t(key, n, bytes) WHERE n > _skip OR bytes > ${parcelBytes} LIMIT 1);
 
 -- name: pack_first
 -- In one snapshot, so that no record grows between being measured and being packed.
