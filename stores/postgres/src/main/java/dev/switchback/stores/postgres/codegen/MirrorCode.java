@@ -110,16 +110,22 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     }
 
     private String backfill() {
-        return passes().with("inserts", layouts.inserts(blueprint.newTables())).render("codegen/backfill#functions");
+        Keys keys = blueprint.keys();
+        return passes().with("inserts", layouts.inserts(blueprint.newTables()))
+                .with("isAdopted", blueprint.old().adopted())
+                .with("oldRecords", blueprint.pins().records(blueprint.old()))
+                .with("fields", Sql.columns("t.", Table.names(blueprint.old().fields())))
+                .with("keyOfT", Sql.columns("t.", keys.slicing().keyColumns()))
+                .with("keyOfFirst", Sql.columns("_first.", keys.parts()))
+                .with("keyOfLast", Sql.columns("_last.", keys.parts()))
+                .render("codegen/backfill#functions");
     }
 
     private String verification() {
         Keys keys = blueprint.keys();
         String state = keys.names().state();
         List<MappedTable> all = blueprint.tables();
-        return passes().with(
-                        "driftOfRange",
-                        drift(table -> keys.between("t.*", blueprint.pins().table(table), table.key(), "")))
+        return passes().with("driftOfRange", Sql.lines(blueprint.newTables(), this::driftOfRange))
                 .with(
                         "oldOrphans",
                         Sql.lines(
@@ -151,6 +157,18 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 table -> new Scope()
                         .with("difference", layouts.difference(table, held.apply(table)))
                         .render("codegen/mirror#drift_of_table"));
+    }
+
+    private String driftOfRange(MappedTable table) {
+        String held = blueprint.keys().between("t.*", blueprint.pins().table(table), table.key(), "");
+        return layouts.scopeOf(table)
+                .with("difference", layouts.difference(table, held))
+                .with(
+                        "columns",
+                        Sql.list(table.stored(), column -> layouts.form().selected("t.", column)))
+                .with("wanted", layouts.wanted(table))
+                .with("held", held)
+                .render("codegen/verify#drift_unless_identical");
     }
 
     private String keysInRange(MappedTable table) {

@@ -10,7 +10,6 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.TriggerDepth;
-import dev.switchback.stores.postgres.catalog.TriggerText;
 import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;

@@ -25,6 +25,27 @@ BEGIN
 ${divide}
 END $switchback$;
 
+-- As load_old, for keys that follow each other. One scan costs half of what a lookup for each does. But a plan's own
+-- query may join in a way that has a scan read whole tables.
+CREATE FUNCTION ${code}.load_neighbours(_keys ${code}.key[]) RETURNS ${code}.record[]
+LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _first ${code}.key := _keys[1];
+  _last ${code}.key := _keys[cardinality(_keys)];
+  _records ${code}.record[];
+BEGIN
+  IF ${isAdopted} THEN
+    _records := ARRAY(SELECT ROW(${fields})::${code}.record FROM (${oldRecords}) t
+                      WHERE (${keyOfT}) >= (${keyOfFirst}) AND (${keyOfT}) <= (${keyOfLast})
+                      ORDER BY ${keyOfT} LIMIT cardinality(_keys));
+    IF ARRAY(SELECT ROW(${keyOfT})::${code}.key FROM unnest(_records) t) = _keys THEN
+      RETURN _records;
+    END IF;
+  END IF;
+  RETURN ${code}.load_old(_keys);
+END $switchback$;
+
 -- Returns how many records it passed, or -1 if no range is free. The chunk is the one that yields a lock.
 CREATE FUNCTION ${code}.copy_chunk(_size integer) RETURNS integer LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
@@ -46,7 +67,7 @@ ${claimToCopy}
   _keys := ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_range.upto))[1], _size);
   _passed := cardinality(_keys);
   _ends := CASE WHEN _passed < _size THEN _range.upto ELSE ${code}.parts_of(_keys[_size]) END;
-  _records := ${code}.load_old(_keys);
+  _records := ${code}.load_neighbours(_keys);
 
   -- A hold point: whoever has this lock stops the copy between its read and its claim.
   _ignored := pg_advisory_xact_lock_shared(${holdLock});

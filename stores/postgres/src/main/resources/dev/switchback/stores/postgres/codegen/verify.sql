@@ -4,6 +4,8 @@
 CREATE FUNCTION ${code}.drift_between(_after ${code}.key, _upto ${code}.key, _records ${code}.record[])
 RETURNS SETOF ${code}.drift LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
+DECLARE
+  _most integer;
 BEGIN
 ${driftOfRange}
 END $switchback$;
@@ -14,13 +16,14 @@ CREATE FUNCTION ${code}.suspects(_after ${code}.key, _upto ${code}.key) RETURNS 
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[] := ${code}.keys_between(_after, _upto, NULL);
+  _roots integer := cardinality(_keys);
   _records ${code}.record[];
 BEGIN
   IF EXISTS (SELECT FROM ${state}.misfits) THEN
     _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k
                    WHERE (SELECT true FROM ${state}.misfits t WHERE ${versionMatches}) IS NULL);
   END IF;
-  _records := ${code}.load_old(_keys);
+  _records := CASE cardinality(_keys) WHEN _roots THEN ${code}.load_neighbours(_keys) ELSE ${code}.load_old(_keys) END;
   RETURN ARRAY(
     SELECT key FROM ${code}.drift_between(_after, _upto, _records)
     UNION
@@ -149,6 +152,18 @@ CREATE FUNCTION ${code}.finish_round() RETURNS void LANGUAGE plpgsql ${pinned} A
 BEGIN
   ${finishRound}
 END $switchback$;
+
+-- name: drift_unless_identical
+  -- Rows that come in the same order with the same bytes need no join. The first few tell whether that is worth trying.
+  FOREACH _most IN ARRAY ARRAY[50, NULL] LOOP
+    IF NOT record_image_eq(
+      ROW(ARRAY(SELECT ROW(t.*)::${rowType} FROM (SELECT ${columns} FROM (${wanted}) t) t LIMIT _most)),
+      ROW(ARRAY(SELECT ROW(t.*)::${rowType} FROM (SELECT ${columns} FROM (${held}) t) t LIMIT _most)))
+    THEN
+      RETURN QUERY SELECT d.key, d.kind FROM ${difference};
+      EXIT;
+    END IF;
+  END LOOP;
 
 -- name: keep_round
 -- Our own change of the triggers, under the tables' lock, lets no write past, so what has been compared still counts.
