@@ -85,6 +85,36 @@ class NoWiderRightsTest {
     }
 
     @Test
+    void soDoesWhatTheyGaveOnTheRoutinesTypesAndSchemasThatItMade() throws SQLException {
+        try (MoveRig rig = new MoveRig("""
+                CREATE SCHEMA hr;
+                CREATE TYPE hr."Grade" AS ENUM ('a');
+                CREATE DOMAIN hr.cents AS integer;
+                CREATE FUNCTION hr.least_pay(integer) RETURNS integer IMMUTABLE RETURN 1;
+                GRANT USAGE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr.cents TO application;
+                CREATE TABLE hr.pay (id integer PRIMARY KEY, grade hr."Grade", pay hr.cents DEFAULT hr.least_pay(1))""", Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}"))) {
+            Database next =
+                    rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
+            next.alter(DEFAULTS + Names.of(Fixtures.DATASET).scope().fill("""
+                    ALTER DEFAULT PRIVILEGES GRANT ALL ON TYPES TO application;
+                    CREATE SCHEMA theirs; CREATE TYPE theirs."Grade" AS ENUM (); CREATE FUNCTION hr.theirs() RETURNS integer RETURN 1;
+                    GRANT CREATE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr."Grade" TO application;
+                    GRANT EXECUTE ON FUNCTION hr.least_pay TO application;
+                    SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
+
+            String revokes = """
+                    REVOKE EXECUTE ON ROUTINE hr.least_pay(integer) FROM "application"; \
+                    REVOKE CREATE ON SCHEMA hr FROM "application"; \
+                    REVOKE USAGE ON TYPE hr."Grade" FROM "application\"""";
+            assertThat(rig.verify().awaitFault("extra_grants").faults())
+                    .singleElement()
+                    .satisfies(fault -> assertThat(fault.next()).endsWith(": " + revokes));
+            next.alter(revokes);
+            assertThat(rig.amend().faults()).isEmpty();
+        }
+    }
+
+    @Test
     void rowSecurityBindsARoleThatMayReadAllData() throws Throwable {
         OwnServers.run(() -> {
             try (Rig rig = migrating(PAY + HIDDEN)) {

@@ -10,8 +10,10 @@ import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -22,15 +24,30 @@ import java.util.stream.Stream;
 record DefaultGrants(Session session, Names names, Move move) {
     private static final int NAMED = 5;
 
-    private record Right(String relation, String name, String privilege, String grantee) {
+    private static final Map<String, Set<String>> CREATED_AS = Map.of(
+            "ROUTINE", Set.of("function", "procedure", "aggregate"),
+            "TYPE", Set.of("type", "domain"),
+            "SCHEMA", Set.of("schema"));
+
+    /** {@code kind} is as GRANT says it, and empty for a relation. */
+    private record Right(String kind, String identity, String schema, String name, String privilege, String grantee) {
+        /** The new store's own objects keep their rights. */
+        boolean isOnWhatWasMade(List<Set<String>> creations) {
+            return kind.isEmpty()
+                    || creations.stream()
+                            .anyMatch(words -> words.containsAll(List.of(folded(schema), folded(name)))
+                                    && !Collections.disjoint(words, CREATED_AS.getOrDefault(kind, Set.of())));
+        }
+
         Set<String> words() {
-            return Stream.of(name, privilege, grantee)
+            return Stream.of(kind, name, privilege, grantee)
+                    .filter(word -> !word.isEmpty())
                     .map(DefaultGrants::folded)
                     .collect(Collectors.toSet());
         }
 
         String revoke() {
-            return "REVOKE " + privilege + " ON " + relation + " FROM "
+            return "REVOKE " + privilege + " ON " + (kind + " " + identity).strip() + " FROM "
                     + (grantee.equals("PUBLIC") ? grantee : Sql.identifier(grantee));
         }
     }
@@ -45,11 +62,13 @@ record DefaultGrants(Session session, Names names, Move move) {
             return Optional.empty();
         }
         List<Set<String>> granted = grants(design);
+        List<Set<String>> creations = creations(design);
         List<String> extra = session
                 .records(new Scope().render("move/default_grants"), Right.class, (Object)
                         design.withSequences(Installed.require(session, names).tables())
                                 .toArray(String[]::new))
                 .stream()
+                .filter(right -> right.isOnWhatWasMade(creations))
                 .filter(right -> granted.stream().noneMatch(grant -> grant.containsAll(right.words())))
                 .map(Right::revoke)
                 .toList();
@@ -71,11 +90,25 @@ record DefaultGrants(Session session, Names names, Move move) {
         return Stream.concat(Stream.of(design.create()), amended)
                 .flatMap(script -> SqlText.statements(script).stream())
                 .filter(statement -> statement.getFirst().text().equalsIgnoreCase("GRANT"))
+                .map(statement ->
+                        statement.stream().map(word -> unquoted(word.text())).collect(Collectors.toSet()))
+                .toList();
+    }
+
+    /** The words of each CREATE of the design, as far as the name. */
+    private static List<Set<String>> creations(Transplant design) {
+        return SqlText.statements(design.create()).stream()
+                .filter(statement -> statement.getFirst().text().equalsIgnoreCase("CREATE"))
                 .map(statement -> statement.stream()
-                        .map(word ->
-                                folded(word.text().replaceAll("^\"|\"$", "").replace("\"\"", "\"")))
+                        .takeWhile(word ->
+                                !word.text().startsWith("(") && !word.text().equalsIgnoreCase("AS"))
+                        .map(word -> unquoted(word.text()))
                         .collect(Collectors.toSet()))
                 .toList();
+    }
+
+    private static String unquoted(String word) {
+        return folded(word.replaceAll("^\"|\"$", "").replace("\"\"", "\""));
     }
 
     private static String folded(String word) {
