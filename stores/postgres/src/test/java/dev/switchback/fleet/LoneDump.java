@@ -37,6 +37,11 @@ public final class LoneDump {
         }
     }
 
+    /** Without the lines that hold a random key. */
+    public static String schema(String url) throws IOException, InterruptedException {
+        return Programs.run(program("pg_dump"), "--schema-only", url).replaceAll("(?m)^\\\\(un)?restrict .*", "");
+    }
+
     private static String program(String name) throws IOException, InterruptedException {
         return Path.of(PostgresInstall.newest().program("postgres"))
                 .toRealPath()

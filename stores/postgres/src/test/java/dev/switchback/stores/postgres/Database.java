@@ -271,6 +271,10 @@ final class Database implements AutoCloseable {
                 WHERE description NOT LIKE '%pg_toast%' ORDER BY 1""");
     }
 
+    String dumpOfSchema() throws Exception {
+        return LoneDump.schema(url());
+    }
+
     /** The lines after a COPY FROM STDIN are its rows. */
     static void execute(Connection connection, String sql) throws SQLException {
         if (sql.startsWith("COPY") && sql.lines().findFirst().orElseThrow().contains("STDIN")) {

@@ -257,7 +257,7 @@ final class MoveRig implements AutoCloseable {
         return raise().awaitRoutes();
     }
 
-    private static boolean isEmpty(Database shard) {
+    static boolean isEmpty(Database shard) {
         try {
             return shard.tables().isEmpty();
         } catch (SQLException e) {
@@ -490,6 +490,12 @@ final class MoveRig implements AutoCloseable {
         commitContract().awaitFacts(facts -> facts.move() == null);
         leftovers = null;
         return this;
+    }
+
+    void release() {
+        epoch = nextEpoch();
+        publish(DatasetOrders.Stage.RELEASING);
+        await(ShardReport::released);
     }
 
     MoveRig beginContract() {

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,38 @@ public record Attachment(
 
     public String dropConstraintFrom(String copy) {
         return "ALTER TABLE " + copy + " DROP CONSTRAINT " + Sql.identifier(name) + ";";
+    }
+
+    public Attachment rewritten(UnaryOperator<String> rewrite) {
+        return with(relation, partitioned, rewrite.apply(sql), rewrite.apply(after));
+    }
+
+    /** The same constraint, for one of its table's partitions alone. */
+    public Attachment onPartition(String partition) {
+        return with(
+                partition, false, "ALTER TABLE " + partition + sql.substring(("ALTER TABLE " + relation).length()), "");
+    }
+
+    private Attachment with(String holder, boolean hasPartitions, String making, String following) {
+        return new Attachment(
+                kind,
+                table,
+                holder,
+                hasPartitions,
+                partOf,
+                name,
+                qualifiedName,
+                making,
+                following,
+                valid,
+                roles,
+                columns,
+                needs,
+                key,
+                ordersEveryRow,
+                parent,
+                parentKey,
+                cascades);
     }
 
     public String statements() {

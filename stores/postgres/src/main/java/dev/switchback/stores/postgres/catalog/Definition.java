@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.catalog;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,30 @@ public record Definition(
 
     public String label() {
         return type + " " + identity;
+    }
+
+    public Definition rewritten(UnaryOperator<String> rewrite) {
+        return new Definition(
+                type,
+                identity,
+                schema,
+                names,
+                arguments,
+                holdsRows,
+                keyword,
+                sql == null ? null : rewrite.apply(sql),
+                body,
+                owner,
+                comments,
+                grants,
+                closedToPublic,
+                partOf,
+                needs,
+                partitionOf);
+    }
+
+    public boolean isView() {
+        return type.endsWith("view");
     }
 
     public boolean isSequence() {

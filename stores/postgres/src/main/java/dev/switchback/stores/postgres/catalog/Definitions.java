@@ -28,6 +28,7 @@ public final class Definitions {
     private static final Scope SCOPE = new Scope()
             .with("ours", new Scope().render("catalog/definitions#ours"))
             .with("comments", new Scope().render("catalog/definitions#comments"))
+            .with("aggregate", new Scope().render("catalog/definitions#aggregate"))
             .with("needs", new Scope().render("catalog/definitions#needs"));
 
     private final Session session;
@@ -41,7 +42,7 @@ public final class Definitions {
     /** A sequence that a column owns, and the statement that ties them if it is not an identity. */
     public record OwnedSequence(Address sequence, String column, String sql) {}
 
-    /** Only {@code tables} get SQL, which leaves out the {@code doomed} columns. */
+    /** Of tables and views only {@code tables} get SQL, which leaves out the {@code doomed} columns. */
     public Definitions(Session session, List<String> tables, List<Doomed> doomed) {
         this.session = session;
         this.tables = tables;

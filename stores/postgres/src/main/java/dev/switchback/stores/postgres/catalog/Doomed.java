@@ -119,6 +119,11 @@ public record Doomed(String table, @Nullable String column) {
                 + dropStatements(doomed);
     }
 
+    /** For a whole database. Whatever depends on its tables has moved with them. */
+    public static String dropWithDependents(List<String> tables) {
+        return requireNoReplication(tables(tables)) + "\nDROP TABLE " + String.join(", ", tables) + " CASCADE;";
+    }
+
     /** The server would take a table out of its publications and subscriptions without a word. */
     private static String requireNoReplication(List<Doomed> doomed) {
         List<String> touched = doomed.stream().map(Doomed::table).toList();

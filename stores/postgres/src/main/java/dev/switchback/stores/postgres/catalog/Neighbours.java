@@ -22,7 +22,7 @@ public record Neighbours(Session session, Names names) {
     }
 
     /** The subscribers that would lose these tables, unwarned, if they were dropped. */
-    static List<Blocker> subscribersOf(Session session, List<String> tables) {
+    public static List<Blocker> subscribersOf(Session session, List<String> tables) {
         return published(session, sendingQuery("?::text[]"), (Object) tables.toArray(String[]::new));
     }
 

@@ -22,11 +22,23 @@ public final class Shelf {
 
     /** Our own schemas, with the triggers that call their functions. */
     public static String dropSchemas(String... schemas) {
+        return dropOrElse("DROP SCHEMA IF EXISTS " + String.join(", ", schemas) + " CASCADE;", shelveSchemas(schemas));
+    }
+
+    /** The same for replaced functions. A backup holds their tables for hours, and they wait for that on the shelf. */
+    public static String dropSchemaUnlessRead(String schema) {
+        return "\nDO "
+                + Sql.literal(SCOPE.with("schema", Sql.literal(schema))
+                        .with("drop", dropSchemas(schema))
+                        .with("instead", shelveSchemas(schema))
+                        .render("catalog/shelf#unless_read"))
+                + ";\n";
+    }
+
+    private static String shelveSchemas(String... schemas) {
         String names = Sql.textArray(List.of(schemas));
-        return dropOrElse(
-                "DROP SCHEMA IF EXISTS " + String.join(", ", schemas) + " CASCADE;",
-                triggers("pronamespace IN (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)")
-                        + SCOPE.with("schemas", names).render("catalog/shelf#schemas"));
+        return triggers("pronamespace IN (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)")
+                + SCOPE.with("schemas", names).render("catalog/shelf#schemas");
     }
 
     /** The statements drop these objects, which are in an order in which they can be dropped. */

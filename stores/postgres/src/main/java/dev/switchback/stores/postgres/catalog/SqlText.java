@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.protocol.sql.SqlLexer;
 import dev.switchback.protocol.sql.SqlLexer.Kind;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,6 +185,17 @@ public final class SqlText {
         names.forEach(
                 (name, other) -> replacements.put(mentions(name).iterator().next(), other));
         return rewritten(sql, term -> term.first().equals(term.last()) ? null : replacements.get(term.mention(false)));
+    }
+
+    /** Quotes each of these names, in SQL that a server has printed. That has its keywords in capitals, but for the names of types. */
+    public static String quoting(String sql, Set<String> names) {
+        return rewritten(
+                sql,
+                term -> term.first().kind() == Kind.WORD
+                                && names.contains(term.first().text())
+                        ? Sql.identifier(term.first().text())
+                                + sql.substring(term.first().end(), term.last().end())
+                        : null);
     }
 
     /** Rewrites the name after each REFERENCES. Strings and comments stay as they are. */

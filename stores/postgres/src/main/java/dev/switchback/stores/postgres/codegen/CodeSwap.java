@@ -32,7 +32,7 @@ public record CodeSwap(Names names) {
     }
 
     public String dropOld() {
-        return Shelf.dropSchemas(oldCode());
+        return Shelf.dropSchemaUnlessRead(oldCode());
     }
 
     /** Records the columns and triggers that the functions were made for. */

@@ -6,6 +6,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Move;
@@ -86,7 +87,14 @@ public record Facts(Blueprint blueprint) {
                                 .scope()
                                 .with("queryOfP", new Scope().render("codegen/reach#query_of_p"))
                                 .render("codegen/reach#documents"));
+        boolean whole = WholeDatabase.isHeldBy(blueprint.old().layout());
         Scope scope = base.with("matters", matters(base))
+                .with(
+                        "standingAlone",
+                        WholeDatabase.objectsQuery(blueprint.old().layout()))
+                .with("viewAsFact", base.render("catalog/whole_database#view_as_fact"))
+                .with("hasLargeObjects", whole ? "EXISTS (SELECT FROM pg_largeobject_metadata)" : "false")
+                .with("movesWhole", whole && blueprint.move() != null)
                 .with("digest", base.render("codegen/facts#digest"))
                 .with("catalogRows", catalogRows(base));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {

@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
@@ -13,6 +14,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Locale;
 
 /** Fills in the templates of a move's functions. */
 public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
@@ -26,6 +28,13 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     private static final int UNIT_RECORDS = 20_000;
 
     private static final int UNIT_BYTES = 16 << 20;
+
+    public static final String LIMITS = String.format(
+            Locale.ROOT,
+            "TRUNCATE is refused until contract; use DELETE. From cutover until contract a transaction may write %,d rows of %d MB in all,"
+                    + " so roll back for a larger one, and cut over again.",
+            UNIT_RECORDS,
+            UNIT_BYTES >> 20);
 
     /** The most entries of the old store's outbox that travel together. More go by a deposit. */
     private static final int TIED_ENTRIES = 2_000;
@@ -53,6 +62,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("writer", keys.names().setting("writer"))
                 .with("writtenLink", keys.names().setting("written_link"))
                 .with("progress", keys.names().setting("progress"))
+                .with("oldestPoster", keys.names().setting("oldest_poster"))
                 .with("told", keys.names().setting("told"))
                 .with("reached", Sql.literal(OtherMoves.SETTING))
                 .with("acting", keys.names().setting("acting"))
@@ -105,6 +115,9 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
                 ranges(),
+                scope().with("triggersAtTheEnd", scope().render("shard/changes#at_the_end"))
+                        .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
+                        .render("move/move_copies#functions"),
                 scope().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 
@@ -120,6 +133,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("recordBytes", RECORD_BYTES)
                 .with("wroteMore", FurtherRecords.CODE)
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
+                .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
                 .with("driftOfKeys", records.driftOfKeys());

@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.Definition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,17 @@ public record Cargo(
 
     Stream<Attachment> attachments() {
         return Stream.of(beforeCopy, afterCopy, atContract).flatMap(List::stream);
+    }
+
+    public Cargo rewritten(UnaryOperator<String> rewrite) {
+        UnaryOperator<List<Attachment>> stage =
+                all -> all.stream().map(each -> each.rewritten(rewrite)).toList();
+        return new Cargo(
+                objects.stream().map(each -> each.rewritten(rewrite)).toList(),
+                ownerships,
+                stage.apply(beforeCopy),
+                stage.apply(afterCopy),
+                stage.apply(atContract));
     }
 
     /** What must be equal on every shard, by the name of each object. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -290,13 +291,17 @@ public record Expansion(
                 .collect(Collectors.groupingBy(
                         object -> DROP_ORDER.getOrDefault(object.type(), 0), TreeMap::new, Collectors.toList()));
         // Tables may refer to each other, so they go in one statement.
-        return Sql.lines(
-                byKind.values(),
-                kind -> kind.getFirst().type().equals("table")
-                        ? "DROP TABLE IF EXISTS " + Sql.list(kind, CatalogChange.Added::identity) + ";"
-                        : Sql.lines(
-                                kind,
-                                object -> "DROP " + object.type().replace("composite ", "") + " IF EXISTS "
-                                        + object.identity() + ";"));
+        List<String> statements = byKind.values().stream()
+                .flatMap(kind -> kind.getFirst().type().equals("table")
+                        ? Stream.of("DROP TABLE IF EXISTS " + Sql.list(kind, CatalogChange.Added::identity))
+                        : kind.stream()
+                                .map(object -> "DROP " + object.type().replace("composite ", "") + " IF EXISTS "
+                                        + object.identity()))
+                .toList();
+        return "DO "
+                + Sql.literal(new Scope()
+                        .with("statements", Sql.textArray(statements))
+                        .render("catalog/catalog#drop_in_any_order"))
+                + ";";
     }
 }

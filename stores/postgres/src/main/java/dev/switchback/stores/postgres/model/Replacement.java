@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.SqlText;
@@ -69,6 +70,12 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
 
     /** Statements that give the new table the old one's owner, settings and grants, and no policies. */
     public String likeness(Session session) {
+        ask(session, "lacking_set_right").stream().findAny().ifPresent(grant -> {
+            throw ProblemException.refused(
+                    "unsupported_table",
+                    "our role may not SET ROLE to the owner of " + table + ", and so cannot give it the new table",
+                    "run: " + grant);
+        });
         return Sql.script(ask(session, "settings"))
                 + grants(session, table, staged)
                 + Sql.script(

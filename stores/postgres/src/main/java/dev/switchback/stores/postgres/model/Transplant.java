@@ -72,7 +72,14 @@ public record Transplant(
      * @param sortedKeys key columns that sort by the database's default collation
      * @param settings those that the tables' defaults, rules and functions can read
      */
-    public record Demands(List<String> sortedKeys, List<String> settings) {}
+    public record Demands(
+            List<String> sortedKeys,
+            List<String> settings,
+            @Nullable Boolean wholeDatabase) {}
+
+    public boolean takesWholeDatabase() {
+        return demands != null && Objects.requireNonNullElse(demands.wholeDatabase(), false);
+    }
 
     /**
      * A secondary index.

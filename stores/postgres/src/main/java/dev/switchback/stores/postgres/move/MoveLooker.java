@@ -9,6 +9,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.Changes;
@@ -257,6 +258,9 @@ record MoveLooker(Site site, Move move, int link) {
     private List<Blocker> contractBlockers(Session session, Moving moving) {
         List<String> tables =
                 Installed.read(session, site.names()).orElseThrow().tables();
+        if (move.transplant().takesWholeDatabase()) {
+            return Neighbours.subscribersOf(session, tables).stream().toList();
+        }
         // An earlier release began moves of such columns.
         return Stream.concat(
                         new BoundValues(session).inTheWayOfContract(tables).stream(),

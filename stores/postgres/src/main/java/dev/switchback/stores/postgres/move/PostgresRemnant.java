@@ -118,7 +118,10 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
 
     private String dropOldTables(Session session, Installed installed, Moving moving) {
         List<Doomed> doomed = Doomed.tables(installed.tables());
-        Doomed.requireNoDependents(session, site.names(), doomed);
+        Transplant transplant = Transplant.of(moving.structures());
+        if (!transplant.takesWholeDatabase()) {
+            Doomed.requireNoDependents(session, site.names(), doomed);
+        }
         // Asked first without the locks, so that a blocked contract does not keep stopping the application.
         session.execute(requireNothingNew());
         if (session.isTrue("SELECT " + moving.strays())) {
@@ -127,8 +130,10 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
                     "an old table has rows with a null record key, so nothing was dropped",
                     "move or delete them");
         }
-        return MoveEnding.withoutTriggers(Transplant.of(moving.structures()).unguardOld()) + "\n"
-                + Doomed.drop(session, site.names(), doomed);
+        return MoveEnding.withoutTriggers(transplant.unguardOld()) + "\n"
+                + (transplant.takesWholeDatabase()
+                        ? Doomed.dropWithDependents(installed.tables())
+                        : Doomed.drop(session, site.names(), doomed));
     }
 
     @Override

@@ -87,7 +87,7 @@ record Destination(
                     "max_prepared_transactions is 0 in the new store. Between cutover and contract a transaction needs it if it is"
                             + " SERIALIZABLE and writes, or writes other tables there too.");
         }
-        Unpacker unpacker = new Unpacker(session, release, origin.cargo(), remarks);
+        Unpacker unpacker = new Unpacker(session, release, origin, origin.cargo(), remarks);
         Expansion.requireNewNames(session, plan);
         // The plan's SQL may end in a comment, or without a semicolon.
         String given = Sql.script(List.of(
@@ -138,12 +138,13 @@ record Destination(
         additions.add(triggers.guard());
 
         List<String> atContract = new ArrayList<>(List.of(triggers.restore(), rules.widenSequences()));
-        origin.cargo().atContract().forEach(constraint -> atContract.add(constraint.statementsWithoutScan()));
+        atContract.add(origin.lastRules());
         origin.cargo().afterCopy().forEach(index -> atContract.add(index.after()));
         run(Sql.script(additions)
                 + Sql.lines(blocks, block -> block.onNewShard(0))
                 + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
-        run("SAVEPOINT contract;" + Sql.script(atContract));
+        run("SAVEPOINT contract; CREATE SCHEMA IF NOT EXISTS "
+                + Names.of(plan.dataset()).state() + ";" + Sql.script(atContract));
         new BlockFit(session, origin.sequences(), blocks)
                 .require(sequence -> Holder.withFed(
                         draws.stream()

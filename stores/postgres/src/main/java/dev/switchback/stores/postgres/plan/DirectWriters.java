@@ -7,6 +7,7 @@ import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
@@ -46,6 +47,10 @@ public record DirectWriters(Inspector inspector, StoreSpec store, Names names) {
     }
 
     private List<Writer> read(Session session) {
+        if (!Installed.exists(session, names)) {
+            // A draft's dataset has yet to be adopted.
+            return List.of();
+        }
         Scope scope = names.scope().with("name", new Scope().render("codegen/reach#name"));
         if (!session.isTrue(scope.fill("SELECT to_regclass(${stateName} || '.direct_writers') IS NOT NULL"))) {
             throw ProblemException.refused(

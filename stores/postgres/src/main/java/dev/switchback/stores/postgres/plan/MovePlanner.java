@@ -16,8 +16,10 @@ import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.MoveCode;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.PlannedFact;
@@ -74,7 +76,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         }
         Slicing slicing = newSlicing();
         StoreSpec store = request.store();
-        List<Origin> origins = inspector.onEveryShard(store, (session, _) -> Origin.read(session, request, slicing));
+        LaterRelease release = inspector.onShard(target, 0, (session, _) -> LaterRelease.of(session));
+        List<Origin> origins =
+                inspector.onEveryShard(store, (session, _) -> Origin.read(session, request, slicing, release));
         requireAlike(store, origins.stream().map(Origin::fingerprints).toList(), "make them the same");
         Origin origin = origins.getFirst();
         Remarks remarks = new Remarks();
@@ -100,7 +104,11 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                                 states, slicing.shards(), placesByRanges(origin, states.getFirst()), refusals)
                                 .stream())
                 .toList();
-        refusals.throwIfAny();
+        // The rehearsal would ask this too, but only once the rest had been mended.
+        refusals.throwIfAnyWith(() -> inspector.onEveryShard(
+                target,
+                (session, _) ->
+                        new Unpacker(session.begin(""), release.number(), origin, origin.cargo(), new Remarks())));
         // After cutover the old store is given each new value too.
         inspector.onShard(store, 0, (session, shard) -> {
             new BlockFit(session.begin(""), origin.sequences(), blocks)
@@ -145,6 +153,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Destination.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
         groundwork.blocks().forEach(block -> remarks.note(block.note()));
+        if (request.layout().holdsAGroup()) {
+            remarks.note(MoveCode.LIMITS);
+        }
 
         Transplant transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
         long records = groundwork.origins().stream()
@@ -261,10 +272,13 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 IntStream.range(0, target.shards().size())
                         .mapToObj(shard -> Sql.lines(blocks, block -> block.onNewShard(shard)))
                         .toList(),
-                origin.cargo().afterCopy().stream()
-                        .map(index -> new Transplant.Index(
-                                index.qualifiedName(),
-                                index.sql().replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY")))
+                Stream.concat(
+                                origin.cargo().afterCopy().stream()
+                                        .map(index -> new Transplant.Index(
+                                                index.qualifiedName(),
+                                                index.sql()
+                                                        .replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY"))),
+                                origin.remainder().refreshes(origin.cargo()).stream())
                         .toList(),
                 outcome.atContract(),
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
@@ -273,7 +287,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 wholeRows(origin, outcome),
                 definitions,
                 Collections.max(leastEpochs),
-                new Transplant.Demands(origin.sortedKeys(), settingsOf(origin).names()));
+                new Transplant.Demands(
+                        origin.sortedKeys(), settingsOf(origin).names(), WholeDatabase.isHeldBy(request.layout())));
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.catalog.Resolver;
 import dev.switchback.stores.postgres.catalog.Shadows;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.model.Installed;
@@ -42,6 +43,8 @@ import java.util.stream.Stream;
  * All that the planning of a move learns from one old shard.
  *
  * @param doomed what the new layout does not keep
+ * @param lastRules the statements that give the new store what it gets at contract
+ * @param mends the statement that makes each of its roles and extensions elsewhere, by label
  * @param sortedKeys key columns that sort by the database's default collation
  */
 record Origin(
@@ -50,6 +53,9 @@ record Origin(
         List<Field> fields,
         List<Doomed> doomed,
         Cargo cargo,
+        Remainder remainder,
+        String lastRules,
+        Map<String, String> mends,
         TriggerGuard triggers,
         List<SequenceState> sequences,
         List<String> sortedKeys,
@@ -58,20 +64,24 @@ record Origin(
     /** Some of a shard's records, as the text of an array. */
     record Sample(int size, String records) {}
 
-    static Origin read(Session session, Inspection.OfPlan request, Slicing target) {
+    static Origin read(Session session, Inspection.OfPlan request, Slicing target, LaterRelease release) {
         Names real = Names.of(request.plan().dataset());
-        Installed installed = Installed.require(session, real);
+        // A group can be rehearsed before it is adopted.
+        boolean ofAGroup = request.layout().holdsAGroup();
+        List<Field> remembered =
+                ofAGroup ? List.of() : Installed.require(session, real).fields();
         session.begin("ISOLATION LEVEL REPEATABLE READ");
         Names scratch = Names.of(Shadows.freshSchema());
         session.execute("CREATE SCHEMA " + scratch.state());
-        if (request.layout().holdsAGroup()) {
+        if (ofAGroup) {
             new Group(request.layout()).requireMovable(session);
         }
         Mapping old =
                 Resolver.plain(session, scratch, request.slicing().keyColumns()).resolve(request.layout(), null);
-        List<Field> fields = Field.of(old, installed.fields());
-        List<Column> keyColumns =
-                Keys.installed(session, real, request.slicing()).columns();
+        List<Field> fields = Field.of(old, remembered);
+        List<Column> keyColumns = ofAGroup
+                ? Group.KEY
+                : Keys.installed(session, real, request.slicing()).columns();
         List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
         Refusals refusals = new Refusals();
         PlanCheck.oldColumnsAreInTheRecord(old, (_, _) -> true, refusals);
@@ -85,6 +95,7 @@ record Origin(
         }
         Remarks remarks = new Remarks();
         new BoundValues(session).check(old, refusals, remarks);
+        Remainder remainder = Remainder.read(session, request.layout(), refusals, remarks);
         refusals.throwIfAny();
         List<Definition.Address> fieldTypes = old.fields().stream()
                 .flatMap(field -> Definitions.usedBy(session, field).stream())
@@ -95,20 +106,34 @@ record Origin(
                 .filter(table -> !doomed.contains(new Doomed(table, null)))
                 .toList();
         // The search path comes back when the transaction is rolled back.
-        Definitions definitions = new Definitions(session, kept, doomed);
+        Definitions definitions = new Definitions(
+                session,
+                Stream.concat(kept.stream(), remainder.viewNames().stream()).toList(),
+                doomed);
         List<Attachment> attachments = moved.stream()
                 .flatMap(table -> definitions.attachments(table).stream())
                 .toList();
         List<Definition> needed = new ArrayList<>(definitions.of(fieldTypes));
         needed.addAll(namedByTheLayout(definitions, request, fields));
-        Cargo cargo = new Packer(definitions, old, doomed, request.slicing().towards(target), remarks)
-                .pack(attachments, needed);
-        new Crossings(remarks)
-                .incoming(
-                        session,
-                        definitions,
-                        old.tables().stream().map(MappedTable::table).toList(),
-                        cargo.objects());
+        needed.addAll(definitions.of(remainder.objects()));
+        Packer packer = new Packer(
+                definitions,
+                old,
+                remainder.viewNames(),
+                doomed,
+                request.slicing().towards(target),
+                remarks);
+        Cargo cargo = release.adapt(packer.pack(attachments, needed), session, definitions, refusals);
+        refusals.throwIfAny();
+        if (!WholeDatabase.isHeldBy(request.layout())) {
+            new Crossings(remarks)
+                    .incoming(
+                            session,
+                            definitions,
+                            old.tables().stream().map(MappedTable::table).toList(),
+                            cargo.objects());
+        }
+        Finishing finishing = new Finishing(session, cargo);
         for (String table : kept.stream()
                 .flatMap(name -> definitions.withPartitions(name).stream())
                 .toList()) {
@@ -127,6 +152,14 @@ record Origin(
                 fields,
                 doomed,
                 cargo,
+                remainder,
+                ofAGroup ? finishing.rulesAsTheyWere(real) : finishing.rules(),
+                session
+                        .query(
+                                new Scope().render("plan/survey#mends"),
+                                row -> Map.entry(row.getString(1), row.getString(2)))
+                        .stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                 TriggerGuard.of(definitions, moved, attachments),
                 sequences(session, real, cargo, old, remarks),
                 old.tables().stream()

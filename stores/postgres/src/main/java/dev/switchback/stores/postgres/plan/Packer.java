@@ -31,6 +31,7 @@ final class Packer {
 
     private final Definitions definitions;
     private final Map<String, MappedTable> moved = new LinkedHashMap<>();
+    private final List<String> views;
     private final List<Doomed> doomed;
     private final Slicing target;
     private final boolean splitsShards;
@@ -43,9 +44,16 @@ final class Packer {
     private final List<Attachment> atContract = new ArrayList<>();
 
     /** {@code doomed} is what the new layout does not keep. {@code links} is the old store's slicing, towards the new one's. */
-    Packer(Definitions definitions, Mapping old, List<Doomed> doomed, Slicing links, Remarks remarks) {
+    Packer(
+            Definitions definitions,
+            Mapping old,
+            List<String> views,
+            List<Doomed> doomed,
+            Slicing links,
+            Remarks remarks) {
         this.definitions = definitions;
         old.tables().forEach(table -> moved.put(table.name(), table));
+        this.views = views;
         this.doomed = doomed;
         this.target = Objects.requireNonNull(links.target());
         this.splitsShards = links.linksPerShard() > 1;
@@ -79,6 +87,7 @@ final class Packer {
                 .sorted(Comparator.comparing(Attachment::kind))
                 .forEach(this::place);
         attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
+        views.forEach(view -> beforeCopy.addAll(definitions.attachments(view)));
         refusals.throwIfAny();
         TriggerDepth depth = new TriggerDepth(definitions, beforeCopy);
         atContract.forEach(key -> Refusals.throwIfAny(depth.underKey(key.label(), key.table(), key.sql())));
@@ -121,8 +130,9 @@ final class Packer {
             return false;
         }
         List<String> reached = definitions.tablesReachedBy(attachment);
-        List<String> staying =
-                reached.stream().filter(table -> !moved.containsKey(table)).toList();
+        List<String> staying = reached.stream()
+                .filter(table -> !moved.containsKey(table) && !views.contains(table))
+                .toList();
         if (!staying.isEmpty()) {
             crossings.outgoingTrigger(attachment, staying);
             return true;
@@ -211,7 +221,7 @@ final class Packer {
             (key.valid() ? beforeCopy : atContract).add(key);
         } else if (target.shards() == 1
                 || key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())))) {
-            if (key.partitioned()) {
+            if (key.partitioned() && !ofAGroup) {
                 throw ProblemException.refused(
                         "unsupported_table",
                         "the " + key.label()

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
@@ -48,9 +49,10 @@ public record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
         List<String> moved = inspector.onShard(
                 request.store(),
                 0,
-                (session, _) -> Installed.require(
-                                session, Names.of(request.plan().dataset()))
-                        .tables());
+                (session, _) -> request.layout().holdsAGroup()
+                        ? new Group(request.layout()).tableNames(session)
+                        : Installed.require(session, Names.of(request.plan().dataset()))
+                                .tables());
         require(
                 inspector,
                 request.store(),

@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -18,15 +19,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the statements that make a cargo on one new shard, given what that shard has already. */
 final class Unpacker {
     private static final int RELEASE_WITH_MAINTAIN = 17;
+    private static final int RELEASE_WITH_SET_OPTION = 16;
     private static final Set<String> GRANTABLE = Set.of("TABLE", "SEQUENCE", "SCHEMA", "TYPE", "ROUTINE");
 
     private final Map<String, Boolean> roles;
+    private final Map<String, String> mends;
+    private final String ourRole;
     private final int release;
     private final Cargo cargo;
     private final Remarks remarks;
@@ -36,9 +43,11 @@ final class Unpacker {
     private record Role(String name, boolean ours) {}
 
     /** Refuses whatever cannot be made here exactly. */
-    Unpacker(Session session, int release, Cargo cargo, Remarks remarks) {
+    Unpacker(Session session, int release, Origin origin, Cargo cargo, Remarks remarks) {
         this.roles = session.records(new Scope().render("plan/survey#roles"), Role.class).stream()
                 .collect(Collectors.toMap(Role::name, Role::ours));
+        this.mends = origin.mends();
+        this.ourRole = session.texts("SELECT current_user").getFirst();
         this.release = release;
         this.cargo = cargo;
         this.remarks = remarks;
@@ -47,15 +56,34 @@ final class Unpacker {
         cargo.objects().forEach(object -> compare(object, here.namesake(object).orElse(null), refusals));
         here.restoreSearchPath();
         requireOwnersMayCreate(session, refusals);
-        for (Attachment policy : cargo.beforeCopy()) {
-            policy.roles().stream()
-                    .filter(role -> !roles.containsKey(role))
-                    .forEach(role -> refusals.add(
-                            "missing_object",
-                            "the " + policy.label() + " names the role " + role + ", which does not exist here",
-                            "create the role on each new shard"));
-        }
+        requireRoles(origin.mapping().layout().holdsAGroup(), refusals);
+        origin.remainder().requirePrepared(session, refusals);
         refusals.throwIfAny();
+    }
+
+    /** A group arrives as it is, with every owner and right. Other tables can do without, but for their policies' roles. */
+    private void requireRoles(boolean ofAGroup, Refusals refusals) {
+        Map<String, String> namedBy = new TreeMap<>();
+        cargo.beforeCopy().forEach(policy -> policy.roles().forEach(role -> namedBy.putIfAbsent(role, policy.label())));
+        Set<String> owners = new TreeSet<>();
+        for (Definition object : ofAGroup ? missing : List.<Definition>of()) {
+            Stream.ofNullable(object.owner()).forEach(owners::add);
+            Stream.concat(Stream.of(object.owner()), object.grants().stream().map(Definition.Grant::role))
+                    .filter(Objects::nonNull)
+                    .forEach(role -> namedBy.putIfAbsent(role, object.label()));
+        }
+        namedBy.keySet().removeAll(roles.keySet());
+        namedBy.forEach((role, label) -> refusals.add(
+                "missing_object",
+                "the " + label + " names the role " + role + ", which does not exist here",
+                "run on each new shard: " + mends.get("role " + role)));
+        owners.stream()
+                .filter(owner -> !roles.getOrDefault(owner, false))
+                .forEach(owner -> refusals.add(
+                        "missing_object",
+                        "our role cannot act as " + owner + " here, and so cannot give it what it owns",
+                        "run there: GRANT " + Sql.identifier(owner) + " TO " + Sql.identifier(ourRole)
+                                + (release >= RELEASE_WITH_SET_OPTION ? " WITH SET TRUE, INHERIT TRUE" : "")));
     }
 
     /** The objects that this shard lacks. */
@@ -65,9 +93,19 @@ final class Unpacker {
 
     String statements() {
         List<String> all = new ArrayList<>();
-        missing.forEach(object -> all.add(Objects.requireNonNull(object.sql())));
+        List<Attachment> attachments = new ArrayList<>(cargo.beforeCopy());
+        boolean hasViews = missing.stream().anyMatch(Definition::isView);
+        for (Definition object : missing) {
+            all.add(Objects.requireNonNull(object.sql()));
+            // A view's GROUP BY may rest on a primary key.
+            List<Attachment> keys = attachments.stream()
+                    .filter(each -> hasViews && each.relation().equals(object.identity()) && isKeyOfALoneTable(each))
+                    .toList();
+            keys.forEach(key -> all.add(key.statements()));
+            attachments.removeAll(keys);
+        }
         all.addAll(cargo.ownerships());
-        cargo.beforeCopy().forEach(attachment -> all.add(attachment.statements()));
+        attachments.forEach(attachment -> all.add(attachment.statements()));
         all.add(DefaultPrivileges.revokeOn(missing.stream()
                 .filter(object -> GRANTABLE.contains(Objects.toString(object.keyword())))
                 .map(object -> object.keyword() + " " + object.identity())
@@ -86,6 +124,13 @@ final class Unpacker {
         return Sql.script(all);
     }
 
+    private static boolean isKeyOfALoneTable(Attachment rule) {
+        return rule.kind() == Attachment.Kind.UNIQUE
+                && !rule.partitioned()
+                && rule.partOf() == null
+                && SqlText.keywordsOnly(rule.sql()).contains(" PRIMARY KEY ");
+    }
+
     private void compare(Definition object, @Nullable Definition namesake, Refusals refusals) {
         if (object.sql() == null) {
             if (namesake == null) {
@@ -94,7 +139,7 @@ final class Unpacker {
                         "the moving tables need the " + object.label()
                                 + ", which is not here and cannot be carried over",
                         object.type().equals("extension")
-                                ? "run CREATE EXTENSION " + object.identity() + " on each new shard, in the same schema"
+                                ? "run " + mends.get(object.label()) + " on each new shard"
                                 : "create it on each new shard, or stop using it");
             } else if (object.holdsRows()) {
                 remarks.warn(

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The old tables' foreign keys that the new layout lacks. One that only ties a record's rows to each other is left out. */
@@ -36,10 +37,12 @@ public final class EndingKeys {
     public static List<String> ofMove(Session session, Layout old, Move move) {
         List<Phrase> given =
                 Phrase.statements(move.transplant().create() + move.transplant().atContract());
+        Set<String> ofGroup = old.holdsAGroup() ? move.transplant().wholeRows().keySet() : Set.of();
         return of(
                 session,
                 old,
-                key -> given.stream().noneMatch(statement -> adds(statement, key))
+                key -> !ofGroup.contains(key.parent())
+                        && given.stream().noneMatch(statement -> adds(statement, key))
                         && Alteration.of(move.amendment()).carried().stream()
                                 .noneMatch(carried -> carried.rule().relation().equals(key.table())
                                         && carried.rule().name().equals(key.name())));

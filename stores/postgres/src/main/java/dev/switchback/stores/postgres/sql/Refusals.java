@@ -40,6 +40,18 @@ public final class Refusals {
         throwIfAny(blockers);
     }
 
+    /** If there are any, it adds those of a check that would otherwise come later. */
+    public void throwIfAnyWith(Runnable later) {
+        if (!blockers.isEmpty()) {
+            try {
+                later.run();
+            } catch (ProblemException more) {
+                blockers.addAll(more.problem().blockers());
+            }
+        }
+        throwIfAny();
+    }
+
     public static void throwIfAny(List<Blocker> blockers) {
         if (!blockers.isEmpty()) {
             throw new ProblemException(Problem.refused(List.copyOf(blockers)));

@@ -143,6 +143,29 @@ SELECT to_json(o) AS address, i.type, i.identity,
 FROM json_to_recordset(?::json) o(catalog bigint, id bigint, part integer), pg_identify_object(o.catalog::oid, o.id::oid, o.part) i
 ORDER BY o.id DESC
 
+-- name: drop_in_any_order
+-- A function may need a table's row type, and another table that function. So what is still needed waits for a later pass.
+DECLARE
+  _left text[] := ${statements};
+  _before integer;
+  _statement text;
+BEGIN
+  WHILE _left <> '{}' LOOP
+    _before := cardinality(_left);
+    FOREACH _statement IN ARRAY _left LOOP
+      BEGIN
+        EXECUTE _statement;
+        _left := array_remove(_left, _statement);
+      EXCEPTION WHEN dependent_objects_still_exist THEN
+        NULL;
+      END;
+    END LOOP;
+    IF cardinality(_left) = _before THEN
+      EXECUTE _left[1];
+    END IF;
+  END LOOP;
+END
+
 -- name: doomed
 WITH doomed AS (
   SELECT t.id, (SELECT attnum FROM pg_attribute WHERE attrelid = t.id AND attname = p.column) AS part

@@ -22,7 +22,8 @@ SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = 'hex'; SET LOCAL stan
 -- What initdb made is taken to be everywhere.
 (SELECT coalesce(json_agg(json_build_object('catalog', refclassid::regclass, 'id', refobjid::bigint)), '[]')
  FROM piece JOIN pg_depend d ON (d.classid, d.objid, d.objsubid) = (piece.class, piece.id, piece.part)
- WHERE d.deptype = 'n' AND d.refobjid >= 16384)
+ -- A view may rest on a primary key, which comes with its table.
+ WHERE d.deptype = 'n' AND d.refobjid >= 16384 AND d.refclassid <> 'pg_constraint'::regclass)
 
 -- name: object
 -- 'sql' is null for a kind of object that cannot be carried over. 'part_of' is what makes this object, if it is not made alone.
@@ -45,6 +46,7 @@ piece(class, id, part) AS (
   UNION ALL SELECT 'pg_class'::regclass, attrelid, attnum FROM own_column
   UNION ALL SELECT d.tableoid, d.oid, 0 FROM own_column a JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
   UNION ALL SELECT k.tableoid, k.oid, 0 FROM own_column a JOIN pg_constraint k ON k.conrelid = a.attrelid AND k.contype = 'n' AND k.convalidated AND k.conkey[1] = a.attnum
+  UNION ALL SELECT r.tableoid, r.oid, 0 FROM own_class c JOIN pg_rewrite r ON r.ev_class = c.oid WHERE EXISTS (SELECT FROM own_column)
   UNION ALL SELECT k.tableoid, k.oid, 0 FROM own_type t JOIN pg_constraint k ON k.contypid = t.oid AND k.contype = 'c'),
 made(keyword, owner, acl, defaults, sql, body) AS (
   SELECT 'SCHEMA', nspowner, nspacl, 'n', format('CREATE SCHEMA %I;', nspname), NULL
@@ -72,7 +74,8 @@ made(keyword, owner, acl, defaults, sql, body) AS (
   UNION ALL
   SELECT 'ROUTINE', p.proowner, p.proacl, 'f',
          CASE WHEN p.prokind IN ('f', 'p') AND l.lanpltrusted
-              THEN regexp_replace(rtrim(pg_get_functiondef(p.oid), E'\n'), '^CREATE OR REPLACE', 'CREATE') || ';' END,
+              THEN regexp_replace(rtrim(pg_get_functiondef(p.oid), E'\n'), '^CREATE OR REPLACE', 'CREATE') || ';'
+              ELSE (${aggregate}) END,
          CASE WHEN l.lanname NOT IN ('c', 'internal') THEN p.prosrc END
   FROM o, pg_proc p JOIN pg_language l ON l.oid = p.prolang WHERE (p.tableoid, p.oid) = (o.class, o.id)
 
@@ -125,7 +128,20 @@ made(keyword, owner, acl, defaults, sql, body) AS (
     E'\nALTER TABLE ' || c.oid::regclass || ' REPLICA IDENTITY ' || CASE c.relreplident WHEN 'f' THEN 'FULL;' WHEN 'n' THEN 'NOTHING;' END,
     CASE WHEN c.relrowsecurity THEN format(E'\nALTER TABLE %s ENABLE ROW LEVEL SECURITY;', c.oid::regclass) END,
     CASE WHEN c.relforcerowsecurity THEN format(E'\nALTER TABLE %s FORCE ROW LEVEL SECURITY;', c.oid::regclass) END), NULL
-  FROM own_class c WHERE EXISTS (SELECT FROM own_column))
+  FROM own_class c WHERE c.relkind IN ('r', 'p') AND EXISTS (SELECT FROM own_column)
+
+  UNION ALL
+  SELECT 'TABLE', c.relowner, c.relacl, 'r', concat(
+    'CREATE ', CASE c.relkind WHEN 'm' THEN 'MATERIALIZED ' END, 'VIEW ', c.oid::regclass,
+    (SELECT ' WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
+     FROM pg_options_to_table(c.reloptions)),
+    E' AS\n', rtrim(pg_get_viewdef(c.oid), ';'), CASE c.relkind WHEN 'm' THEN ' WITH NO DATA' END, ';',
+    (SELECT string_agg(format(E'\nALTER VIEW %s ALTER %I SET DEFAULT %s;', c.oid::regclass, a.attname,
+                              pg_get_expr(d.adbin, d.adrelid)), '' ORDER BY a.attnum)
+     FROM own_column a JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)),
+    (SELECT string_agg(E'\n' || pg_get_ruledef(oid), '' ORDER BY rulename)
+     FROM pg_rewrite WHERE ev_class = c.oid AND rulename <> '_RETURN')), NULL
+  FROM own_class c WHERE c.relkind IN ('v', 'm') AND EXISTS (SELECT FROM own_column))
 SELECT named.type, named.identity, named.schema, found.object_names AS names, found.object_args AS arguments,
        o.class = 'pg_class'::regclass AND named.type <> 'sequence' AS holds_rows,
        made.keyword, made.sql, made.body, nullif(pg_get_userbyid(made.owner), current_user) AS owner,
@@ -142,6 +158,17 @@ SELECT named.type, named.identity, named.schema, found.object_names AS names, fo
                                     WHERE c.relispartition), '[]') AS needs,
        (SELECT pg_partition_root(oid)::text FROM own_class WHERE relispartition) AS partition_of
 FROM o LEFT JOIN made ON true, pg_identify_object(o.class, o.id, 0) named, pg_identify_object_as_address(o.class, o.id, 0) found
+
+-- name: aggregate
+-- Of the function p. Null for one that is ordered, or has a mode for moving frames.
+SELECT format('CREATE AGGREGATE %s.%I(%s) (%s);', p.pronamespace::regnamespace, p.proname,
+  coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
+    'SFUNC = ' || aggtransfn::text, 'STYPE = ' || aggtranstype::regtype, 'SSPACE = ' || nullif(aggtransspace, 0),
+    'INITCOND = ' || quote_literal(agginitval), 'FINALFUNC = ' || nullif(aggfinalfn::oid, 0)::regproc,
+    CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END, 'COMBINEFUNC = ' || nullif(aggcombinefn::oid, 0)::regproc,
+    'PARALLEL = ' || CASE p.proparallel WHEN 's' THEN 'SAFE' WHEN 'r' THEN 'RESTRICTED' END))
+FROM pg_aggregate WHERE aggfnoid = p.oid AND aggkind = 'n' AND aggmtransfn = 0 AND aggsortop = 0 AND aggfinalmodify = 'r'
+  AND aggtranstype <> 'internal'::regtype
 
 -- name: attachments
 -- What hangs on a table, and can be added once the table is there. 'after' follows 'sql'. Of what a partition has from its

@@ -22,6 +22,25 @@ EXCEPTION
 ${instead}
 END
 
+-- name: unless_read
+DECLARE
+  _schema regnamespace := to_regnamespace(${schema});
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  IF NOT EXISTS (
+    SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+    WHERE a.datname = current_database() AND a.application_name <> 'switchback' AND l.pid <> pg_backend_pid()
+      AND l.mode = 'AccessShareLock' AND l.granted
+      AND (SELECT relnamespace FROM pg_class WHERE oid = l.relation AND relkind = 'r') = _schema)
+  THEN
+${drop}
+    RETURN;
+  END IF;
+${instead}
+  -- So that every look tries it.
+  EXECUTE format('COMMENT ON SCHEMA %s IS NULL', _schema);
+END
+
 -- name: triggers
 DECLARE
   _g record;

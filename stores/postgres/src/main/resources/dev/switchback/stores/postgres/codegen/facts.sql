@@ -36,6 +36,8 @@ DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name) FROM unnest(${tables}) name WHERE to_regclass(name) IS NOT NULL);
   _tables oid[] := ARRAY(WITH RECURSIVE tree(id) AS (
     SELECT unnest(_top) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND c.relispartition) TABLE tree);
+  _standing oid[] := ARRAY(SELECT id FROM (${standingAlone}) s);
+  _views oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (_standing) AND relkind IN ('v', 'm'));
 BEGIN
   WITH reached AS MATERIALIZED (SELECT * FROM ${code}.reach(_tables) WHERE class <> 'pg_class'::regclass OR id <> ALL (_tables) OR purpose NOT IN ('definition', 'record')),
   t AS MATERIALIZED (
@@ -46,9 +48,11 @@ BEGIN
     FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND attnum > 0 AND NOT attisdropped WHERE t.oid = ANY (_top)),
   -- What stands alone. 'version' moves with any change that could make it give other values.
   used AS MATERIALIZED (
-    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)) u,
+    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)
+      UNION SELECT class, id FROM (${standingAlone}) s) u,
     pg_identify_object(u.class, u.id, 0) o,
-    LATERAL (${objects}) x(keyword, owner, acl, definition, make, version)
+    LATERAL (SELECT * FROM (${objects}) y WHERE u.id <> ALL (_views)
+             UNION ALL ${viewAsFact}) x(keyword, owner, acl, definition, make, version)
     WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
   owned(class, id, holder, root, keyword, owner, acl) AS (
@@ -61,7 +65,13 @@ BEGIN
     FROM own_column
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM attached
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (${settings}) s(holder, root, kind, name, definition, make, unmake)
-    UNION ALL SELECT holder, kind, '', definition, make, NULL, NULL, NULL, NULL, NULL FROM used WHERE definition IS NOT NULL
+    UNION ALL
+    SELECT holder, kind, '', coalesce(definition, 'is there'), make,
+           CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
+                THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
+    FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL
+    SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE ${hasLargeObjects}
     UNION ALL
     SELECT DISTINCT u.holder, u.kind, '', NULL, NULL, NULL, u.version, r.purpose, NULL, NULL::integer
     FROM used u JOIN reached r USING (class, id) WHERE r.purpose <> 'definition' AND u.version IS NOT NULL
@@ -69,7 +79,7 @@ BEGIN
     UNION ALL SELECT holder, kind, '', definition, NULL, NULL, mark, purpose, root, NULL FROM (${storage}) s(holder, root, kind, definition, mark, purpose)
     UNION ALL SELECT holder, 'hidden dependency', why, NULL, NULL, NULL, '', purpose, NULL, NULL FROM (${hidden}) s(holder, why, purpose))
   SELECT ARRAY(SELECT f::${code}.fact FROM found f),
-         ARRAY(SELECT unnest(_tables) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
+         ARRAY(SELECT unnest(_tables || _standing) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
                UNION SELECT reltoastrelid FROM t WHERE reltoastrelid <> 0
                UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_tables)
                UNION SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT id FROM reached)) AND typrelid <> 0),
@@ -95,7 +105,8 @@ BEGIN
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
   RETURN (
   SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
-                   ARRAY(SELECT c::text FROM ${code}.circumstances c))
+                   ARRAY(SELECT c::text FROM ${code}.circumstances c), nullif(${hasLargeObjects}, false),
+                   (SELECT sum(hashtextextended(version, id::bigint) >> 20) FROM (${standingAlone}) s))
   FROM (
 ${catalogRows}) r(subject, version));
 END $switchback$;
@@ -143,8 +154,8 @@ CREATE VIEW ${code}.redefined AS
     FROM ${code}.agreed a FULL JOIN present p USING (holder, kind, name)
     -- Two columns of one type can swap their names.
     WHERE a.definition IS DISTINCT FROM p.definition OR a.place <> p.place)
-  -- What comes into use or goes out of it does so through another definition that has changed.
-  SELECT *, (kind IN ('column', 'blind spots') OR NOT with_holder AND (${matters})) IS TRUE AS unsettled FROM changed;
+  -- What comes into use or goes out of it does so through another definition that has changed, unless all of the database moves.
+  SELECT *, (kind IN ('column', 'blind spots') OR (NOT with_holder OR ${movesWhole} AND root IS NULL) AND (${matters})) IS TRUE AS unsettled FROM changed;
 
 CREATE VIEW ${code}.hidden_dependencies AS
   SELECT DISTINCT purpose, holder || ' ' || name AS dependency FROM ${code}.facts() WHERE kind = 'hidden dependency';

@@ -141,7 +141,10 @@ CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean LANGUAGE
 DECLARE
   _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own)
+  RETURN EXISTS (
+    SELECT FROM (SELECT id, ${code}.oldest_poster(id) AS oldest FROM unnest(_links) id OFFSET 0) l,
+      LATERAL (SELECT xid FROM ${move}.outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> _own)
       OR NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND ${state}.is_at_home(token));
 END $switchback$;
 

@@ -3,7 +3,7 @@
 -- scans. Such entries wait here instead, and go to the outbox as their transaction commits, when it has no savepoints left.
 
 -- name: table
-CREATE TABLE ${schema}.late_posts (LIKE ${outbox});
+CREATE TABLE ${schema}.late_posts (LIKE ${outbox} INCLUDING DEFAULTS);
 ALTER TABLE ${schema}.late_posts REPLICA IDENTITY FULL;
 
 CREATE FUNCTION ${schema}.post_late() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER

@@ -257,7 +257,10 @@ BEGIN
       RETURN ${code}.enter_slices(_writing, _slices);
     END IF;
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
-      HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';
+      HINT = CASE WHEN EXISTS (SELECT FROM ${state}.boot WHERE NOT ${state}.is_at_home(token))
+        THEN format('It was restored from a dump. If it is a copy that no agent will see, have its owner run: '
+                    'SELECT %s.free_this_copy()', ${codeName})
+        ELSE 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.' END;
   END IF;
   RETURN _open;
 END $switchback$;

@@ -185,6 +185,22 @@ BEGIN
   RETURN _fitting;
 END $switchback$;
 
+-- No entry of the link, now or later, was posted by an earlier transaction. Beside a backup's snapshot nothing removes
+-- the cleared ones, and each look at the outbox would pass over them all. A session keeps the answer for as long as
+-- the fences have that run and stamp, since a restore brings entries back. "link + 0" keeps the planner off the other index.
+CREATE FUNCTION ${code}.oldest_poster(_link integer) RETURNS xid8 LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _setting text := concat(${oldestPoster}, '_', _link);
+  _run text := (SELECT concat(' ', stamp, ' ', boot) FROM ${move}.fences WHERE slice = _link * ${buckets});
+  _kept text := current_setting(_setting, true);
+  _oldest xid8 := CASE WHEN _kept = split_part(_kept, ' ', 1) || _run THEN split_part(_kept, ' ', 1) ELSE '0' END;
+BEGIN
+  _oldest := least(pg_snapshot_xmin(pg_current_snapshot()), (
+    SELECT poster FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster LIMIT 1));
+  _kept := set_config(_setting, _oldest || _run, false);
+  RETURN _oldest;
+END $switchback$;
+
 -- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead
 -- of their turn. If that leaves some of them out, it says how many are covered. There are held places, which count
 -- from 0, only if the backlog goes by a deposit.
@@ -200,13 +216,22 @@ DECLARE
   _awaited ${code}.key[];
   _places integer[];
   _whole record;
+  _oldest xid8;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
     PERFORM ${code}.require_valid(_link);
   END IF;
   SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM ${move}.links l WHERE link = _link;
-  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
+  _oldest := ${code}.oldest_poster(_link);
+  _keys := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest
+                 ORDER BY poster LIMIT _limit);
+  IF cardinality(_keys) = _limit THEN
+    _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (
+      SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
+  ELSIF cardinality(_keys) > 1 THEN
+    _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
+  END IF;
   more := cardinality(_keys) = _limit;
   IF cardinality(_keys) > 1 THEN
     _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
@@ -350,6 +375,12 @@ END $switchback$;
 -- These wait for the outbox's writers, so no upgrade of the stored tables can do them. The tables served an earlier
 -- release's undoing.
 CREATE INDEX IF NOT EXISTS outbox_by_transaction ON ${move}.outbox (xid) WHERE xid <> 0;
+DO $switchback$ BEGIN
+  IF to_regclass(${moveName} || '.outbox_by_poster') IS NULL THEN
+    ALTER TABLE ${move}.outbox ADD poster xid8 NOT NULL DEFAULT pg_catalog.pg_current_xact_id();
+    CREATE INDEX outbox_by_poster ON ${move}.outbox (poster);
+  END IF;
+END $switchback$;
 ${dropUnused}
 
 -- name: take

@@ -112,8 +112,11 @@ CREATE FUNCTION ${code}.holds_transactions(_link integer) RETURNS boolean LANGUA
 DECLARE
   _pinned text := ${pinSession};
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _oldest xid8 := ${code}.oldest_poster(_link);
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = _link AND xid <> 0);
+  RETURN EXISTS (
+    SELECT FROM (SELECT xid FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> 0);
 END $switchback$;
 
 -- name: fence

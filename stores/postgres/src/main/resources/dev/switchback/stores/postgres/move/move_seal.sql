@@ -82,10 +82,23 @@ BEGIN
   RETURN CASE WHEN _own IS NULL THEN false ELSE EXISTS (SELECT FROM ${code}.steps WHERE xid = _own) END;
 END $switchback$;
 
+-- Where all of a database moves, a rollback would lose one. It may have been made under a savepoint.
+CREATE FUNCTION ${code}.require_no_large_object() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (SELECT FROM pg_largeobject_metadata WHERE age(xmin) <= 0)
+     AND EXISTS (SELECT FROM ${move}.fences WHERE NOT alone) THEN
+    RAISE feature_not_supported USING HINT = 'Store it in a bytea column.',
+      MESSAGE = 'switchback: until contract no large object can be made, since the old store would not get it';
+  END IF;
+END $switchback$;
+
 -- For a transaction that has written no record. What it has written elsewhere may rest on any.
 CREATE FUNCTION ${code}.require_current(_gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    IF ${movesWhole} THEN
+      PERFORM ${code}.require_no_large_object();
+    END IF;
     PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences WHERE bucket = 0 AND NOT alone;
   END IF;
 END $switchback$;
@@ -164,6 +177,7 @@ BEGIN
     _ignored := ${code}.require_current(_gaps);
     RETURN;
   END IF;
+  _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
   _prepares := ${code}.must_prepare();
   _packed := ${code}.pack(seal.link, _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);

@@ -71,6 +71,12 @@ checks(level, "check", message, fix) AS (
          format('GRANT %s TO %s, or ALTER TABLE %s OWNER TO %2$s', relowner::regrole, me, name)
   FROM ours, names WHERE NOT pg_has_role(relowner, 'USAGE')
   UNION ALL
+  SELECT DISTINCT 'warning', 'set_right',
+         format('%s may not SET ROLE %s, so it cannot give that role a migration''s new tables', me, relowner::regrole),
+         format('GRANT %s TO %s WITH SET TRUE', relowner::regrole, me)
+  FROM ours, names WHERE CASE WHEN current_setting('server_version_num')::integer >= 160000
+                              THEN pg_has_role(relowner, 'USAGE') AND NOT pg_has_role(relowner, 'SET') END
+  UNION ALL
   SELECT DISTINCT 'warning', 'schema_right', format('%s may not create a plan''s new tables in the schema %s', me, relnamespace::regnamespace),
          format('GRANT CREATE ON SCHEMA %s TO %s', relnamespace::regnamespace, me)
   FROM ours, names WHERE NOT has_schema_privilege(relnamespace, 'CREATE')

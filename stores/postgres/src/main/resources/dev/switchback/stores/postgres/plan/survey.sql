@@ -21,7 +21,20 @@ FROM pg_database d, to_jsonb(d) j WHERE d.datname = current_database()
 SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attcollation = 'pg_catalog.default'::regcollation AND NOT attisdropped ORDER BY attnum
 
 -- name: roles
-SELECT rolname AS name, pg_has_role(oid, 'USAGE') AS ours FROM pg_roles
+SELECT rolname AS name, pg_has_role(oid, 'USAGE') AND pg_has_role(oid, CASE
+         WHEN current_setting('server_version_num')::integer < 160000 THEN 'MEMBER' ELSE 'SET' END) AS ours
+FROM pg_roles
+
+-- name: mends
+SELECT 'role ' || rolname, concat(
+  'CREATE ROLE ', quote_ident(rolname), CASE WHEN NOT rolinherit THEN ' NOINHERIT' END,
+  CASE WHEN rolbypassrls THEN ' BYPASSRLS' END, CASE WHEN rolcanlogin THEN ' LOGIN' END,
+  (SELECT ' IN ROLE ' || string_agg(DISTINCT roleid::regrole::text, ', ') FROM pg_auth_members WHERE member = r.oid),
+  CASE WHEN rolcanlogin THEN '; -- and give it the same password' END)
+FROM pg_roles r
+UNION ALL
+SELECT format('extension %I', extname), format('CREATE EXTENSION %I SCHEMA %s', extname, extnamespace::regnamespace)
+FROM pg_extension
 
 -- name: may_not_create
 SELECT EXISTS (SELECT FROM pg_namespace WHERE NOT has_schema_privilege(?::name, oid, 'CREATE') AND nspname = ?::name

@@ -62,6 +62,11 @@ FROM pair, pg_class o JOIN pg_tablespace s ON s.oid = o.reltablespace JOIN pg_cl
 WHERE (o.oid = old_id OR o.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = old_id))
   AND (n.oid = new_id OR n.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = new_id))
 
+-- name: lacking_set_right
+${pair}
+SELECT format('GRANT %s TO %I WITH SET TRUE', relowner::regrole, current_user) FROM pair JOIN pg_class c ON c.oid = old_id
+WHERE CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN NOT pg_has_role(relowner, 'SET') END
+
 -- name: settings
 -- The old table's owner, row security and settings. A storage option that the plan gave stays.
 ${pair},
@@ -332,5 +337,12 @@ INSERT INTO ${state}.unvalidated SELECT name, '' FROM unnest(${replaced}) name W
 -- name: unvalidated
 SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', u.relation, u.name)
 FROM ${state}.unvalidated u JOIN pg_constraint k ON k.conrelid = to_regclass(u.relation) AND k.conname = u.name AND NOT k.convalidated
+UNION ALL
+-- A partitioned table then takes over its partitions' keys. Only a move's list has that column.
+SELECT format('DO %L', format('BEGIN SET LOCAL lock_timeout = 50; %s END', to_jsonb(u) ->> 'statement'))
+FROM ${state}.unvalidated u WHERE to_jsonb(u) ->> 'statement' IS NOT NULL
+  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(u.relation) AND conname = u.name)
+  AND EXISTS (SELECT FROM pg_constraint WHERE pg_partition_root(conrelid) = pg_partition_root(to_regclass(u.relation))
+                AND conname = u.name)
 UNION ALL
 SELECT 'ANALYZE ' || relation FROM ${state}.unvalidated WHERE name = '' AND to_regclass(relation) IS NOT NULL

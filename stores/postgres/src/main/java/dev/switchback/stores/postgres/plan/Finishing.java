@@ -1,0 +1,59 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.Definition;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the statements that give the new store its last rules at contract. The session is an old shard's, with no search path. */
+record Finishing(Session session, Cargo cargo) {
+    private static final String TEMPLATES = "plan/finishing#";
+
+    /** @param statement adds it to a partitioned table, once each partition has it */
+    private record Key(
+            String relation, String name, @Nullable String statement) {}
+
+    /** None scans a table. A partitioned one could not take a foreign key so, and its partitions get that. */
+    String rules() {
+        return Sql.lines(cargo.atContract(), rule -> Sql.lines(onLeaves(rule), Attachment::statementsWithoutScan));
+    }
+
+    /** The same, and then the keys are validated, and no sequence shows where its block began. */
+    String rulesAsTheyWere(Names names) {
+        List<Key> keys = new ArrayList<>();
+        for (Attachment key :
+                cargo.atContract().stream().filter(Attachment::valid).toList()) {
+            onLeaves(key).forEach(each -> keys.add(new Key(each.relation(), each.name(), null)));
+            if (key.partitioned()) {
+                keys.add(new Key(key.relation(), key.name(), key.statements()));
+            }
+        }
+        Object sequences = cargo.objects().stream()
+                .filter(Definition::isSequence)
+                .map(Definition::identity)
+                .toArray(String[]::new);
+        return Sql.script(List.of(
+                rules(),
+                Sql.script(session.texts(new Scope().render(TEMPLATES + "starts"), sequences)),
+                keys.isEmpty()
+                        ? ""
+                        : names.scope()
+                                .with("keys", Sql.literal(Json.text(keys)))
+                                .render(TEMPLATES + "validate_later")));
+    }
+
+    private List<Attachment> onLeaves(Attachment rule) {
+        return rule.kind() == Attachment.Kind.FOREIGN_KEY && rule.partitioned() && rule.valid()
+                ? session.texts(new Scope().render(TEMPLATES + "leaves"), rule.relation()).stream()
+                        .map(rule::onPartition)
+                        .toList()
+                : List.of(rule);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.postgres.catalog.Definition;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
+import dev.switchback.stores.postgres.catalog.WholeDatabase.Preparation;
+import dev.switchback.stores.postgres.catalog.WholeDatabase.View;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import java.util.List;
+
+/** What moves although no table needs it. That is nothing, unless the dataset is a whole database. */
+record Remainder(List<Definition.Address> objects, List<View> views, List<Preparation> preparations) {
+
+    static Remainder read(Session session, Layout layout, Refusals refusals, Remarks remarks) {
+        if (!WholeDatabase.isHeldBy(layout)) {
+            return new Remainder(List.of(), List.of(), List.of());
+        }
+        WholeDatabase database = new WholeDatabase(session);
+        if (database.hasLargeObjects()) {
+            refusals.add(
+                    "not_supported",
+                    "the database has large objects, whose writes fire no trigger, so they cannot be kept in both stores",
+                    "store them in bytea columns with lo_get, and delete them with lo_unlink; or list the tables that use none");
+        }
+        database.leftBehind()
+                .forEach(what -> remarks.warn(
+                        "not_carried", what + " is not carried over", "set it up in the new store after contract"));
+        List<View> views = database.views();
+        views.stream()
+                .filter(View::filled)
+                .forEach(view -> remarks.warn(
+                        "not_carried",
+                        "the materialized view " + view.name()
+                                + " is refreshed in the new store after the copy, and a later REFRESH reaches one store only",
+                        "refresh it after each cutover and rollback"));
+        return new Remainder(database.objects(), views, database.preparations());
+    }
+
+    List<String> viewNames() {
+        return views.stream().map(View::name).toList();
+    }
+
+    /** Like an index, each is built from the copied rows, and after those that it reads. */
+    List<Transplant.Index> refreshes(Cargo cargo) {
+        return cargo.objects().stream()
+                .map(Definition::identity)
+                .filter(name -> views.contains(new View(name, true)))
+                .map(name -> new Transplant.Index(name, "REFRESH MATERIALIZED VIEW " + name + ";"))
+                .toList();
+    }
+
+    void requirePrepared(Session inNew, Refusals refusals) {
+        WholeDatabase database = new WholeDatabase(inNew);
+        List<Preparation> held = preparations.isEmpty() ? List.of() : database.preparations();
+        preparations.stream()
+                .filter(each -> !held.contains(each))
+                .forEach(each -> refusals.add(
+                        "unfit_server",
+                        "the old database has " + each.what() + " that is not the same here",
+                        "run there: " + database.spell(each)));
+    }
+}

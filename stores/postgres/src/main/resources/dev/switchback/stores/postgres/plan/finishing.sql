@@ -1,0 +1,14 @@
+-- The last statements of a group's contract, which leave the new store's definitions as the old store's were.
+
+-- name: starts
+-- A sequence goes on from where it is.
+SELECT format('ALTER SEQUENCE IF EXISTS %s START WITH %s;', name, seqstart)
+FROM unnest(?::text[]) name JOIN pg_sequence ON seqrelid = name::regclass ORDER BY 1
+
+-- name: leaves
+SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf ORDER BY 1
+
+-- name: validate_later
+-- For Handover, which scans the tables while they are written.
+CREATE TABLE IF NOT EXISTS ${state}.unvalidated (relation text NOT NULL, name text NOT NULL, statement text);
+INSERT INTO ${state}.unvalidated SELECT * FROM json_to_recordset(${keys}) k(relation text, name text, statement text);
