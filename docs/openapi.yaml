@@ -157,6 +157,23 @@ paths:
         "200": {description: What the plan would do., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/plans/move:
+    servers: *controller
+    post:
+      operationId: previewMove
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [dataset, plan]
+              additionalProperties: false
+              properties: {dataset: {$ref: "#/components/schemas/Dataset"}, plan: {$ref: "#/components/schemas/Plan"}}
+      responses:
+        "200": {description: What the move of a group would do. It need not be adopted yet., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/plans/draft:
     servers: *controller
     post:
@@ -409,7 +426,7 @@ components:
       properties:
         name: {type: string}
         record_key: {$ref: "#/components/schemas/Texts"}
-        source: {enum: [columns, array, query], description: "A dataset's root is `columns`, its other tables `array`, and a table with `rows` is `query`."}
+        source: {enum: [columns, array, query, group], description: "A dataset's root is `columns`, its other tables `array`, and a table with `rows` is `query`."}
         rows: {type: [string, "null"]}
     Placement:
       type: object

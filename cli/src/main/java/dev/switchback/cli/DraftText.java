@@ -60,11 +60,11 @@ final class DraftText {
         return name.isEmpty() ? "alter-" + request.dataset() : name;
     }
 
-    private static String list(List<String> names) {
+    static String list(List<String> names) {
         return names.stream().map(DraftText::scalar).collect(Collectors.joining(", ", "[", "]"));
     }
 
-    private static String scalar(String text) {
+    static String scalar(String text) {
         return PLAIN.matcher(text).matches() ? text : "'" + text.replace("'", "''") + "'";
     }
 }

@@ -31,6 +31,12 @@ final class PlanText {
                         : "window   none: a first layout serves by itself once it is verified\n");
     }
 
+    /** Without the steps, whose SQL is a whole schema. */
+    static String ofDraft(Plan plan, PlanPreview preview) {
+        return "store " + plan.store() + " can take " + plan.dataset() + ", with about "
+                + Figures.count(preview.records()) + " rows\n" + remarks(preview);
+    }
+
     private static String window(Duration length) {
         return "window   " + Durations.brief(length) + " from cutover until contract is allowed\n";
     }
@@ -51,7 +57,11 @@ final class PlanText {
         text.append("disk     about " + Figures.bytes(preview.estimatedBytes()) + " more\n");
         text.append("time     about " + Durations.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
                 + " until verified\n");
-        text.append(terms);
+        return text + terms + remarks(preview);
+    }
+
+    private static String remarks(PlanPreview preview) {
+        StringBuilder text = new StringBuilder();
         if (!preview.notes().isEmpty() || !preview.warnings().isEmpty()) {
             text.append('\n');
         }

@@ -5,11 +5,14 @@ import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.protocol.operator.MoveDraft;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.spec.Naming;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -33,8 +36,30 @@ final class ReadingVerbs {
                 description = "Print a plan that does what this ALTER TABLE would.")
         private @Nullable String alter;
 
-        @Option(names = "--dataset", paramLabel = "NAME", description = "The dataset of the tables that --alter names.")
+        @Option(
+                names = "--dataset",
+                paramLabel = "NAME",
+                description =
+                        "The dataset of the tables that --alter names. With --move, a name for it; default: the new store's.")
         private @Nullable String dataset;
+
+        @Option(
+                names = "--move",
+                paramLabel = "STORE",
+                description = "Write and rehearse the files that move this store's database.")
+        private @Nullable String move;
+
+        @Option(names = "--to", paramLabel = "STORE", description = "Where --move takes it.")
+        private @Nullable String to;
+
+        @Option(
+                names = "--tables",
+                paramLabel = "TABLE",
+                arity = "1..*",
+                split = "\\s*,\\s*",
+                splitSynopsisLabel = ",",
+                description = "Move only these tables, or SCHEMA.*.")
+        private List<String> tables = List.of();
 
         @Option(
                 names = "--look-ahead",
@@ -45,6 +70,12 @@ final class ReadingVerbs {
 
         @Override
         ExitCode run() {
+            if (move != null || to != null || !tables.isEmpty()) {
+                if (move == null || to == null || planFile != null || alter != null) {
+                    throw misuse("give both --move and --to, with no FILE or --alter");
+                }
+                return draft(new MoveFiles(Path.of(""), nameOfGroup(to), move, to, tables));
+            }
             if (planFile != null && alter == null && dataset == null) {
                 return preview(planFile);
             }
@@ -52,6 +83,28 @@ final class ReadingVerbs {
                 return draft(new PlanDraft.Request(dataset, alter));
             }
             throw misuse("give either a plan FILE, or --dataset and --alter");
+        }
+
+        private String nameOfGroup(String store) {
+            String name = dataset == null ? store : dataset;
+            Naming.PLAIN.objection("a dataset", name).ifPresent(objection -> {
+                throw misuse(objection + "; give --dataset such a name");
+            });
+            return name;
+        }
+
+        private ExitCode draft(MoveFiles files) {
+            MoveDraft draft = files.writeAndRead();
+            output().note("the dataset is in " + files.ofDataset() + ", and the plan in " + files.ofPlan());
+            PlanPreview preview = controllers().preview(MoveDraft.PATH, draft);
+            output().result(
+                            () -> PlanText.ofDraft(draft.plan(), preview)
+                                    + "\nnext: switchback adopt " + files.ofDataset()
+                                    + "\n      point the application at a router's SQL port, as the database "
+                                    + files.dataset()
+                                    + "\n      switchback start " + files.ofPlan(),
+                            preview);
+            return ExitCode.DONE;
         }
 
         private ExitCode draft(PlanDraft.Request request) {

@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Details;
 import dev.switchback.core.Input;
+import dev.switchback.core.MoveDrafts;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.PortGate;
 import dev.switchback.core.Progress;
@@ -18,6 +19,7 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MoveDraft;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
@@ -57,6 +59,9 @@ final class OperatorApi {
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
         router.post(PlanPreview.IndexRequest.PATH)
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.IndexRequest.class))));
+        router.post(MoveDraft.PATH)
+                .handler(server.blocking(context ->
+                        preview(MoveDrafts.question(quorum.read(null), Bodies.read(context, MoveDraft.class)))));
         router.post(PlanDraft.PATH)
                 .handler(server.blocking(context -> draft(Bodies.read(context, PlanDraft.Request.class))));
         router.get(ClusterStatus.PATH).handler(server.blocking(_ -> observer.cluster(quorum.read(null))));
@@ -118,7 +123,10 @@ final class OperatorApi {
 
     private PlanPreview preview(PlanPreview.Request request) {
         Outcome question = quorum.decide(new Input.Preview(request.plan(), request.target()), null);
-        Inspection.OfPlan inspection = ((Outcome.InspectPlan) question).inspection();
+        return preview(((Outcome.InspectPlan) question).inspection());
+    }
+
+    private PlanPreview preview(Inspection.OfPlan inspection) {
         PlanPreview preview = inspector.preview(inspection).withoutDesign();
         WhenDown whenDown = inspection.plan().whenDown();
         return inspection.target() == null || whenDown == null ? preview : preview.withNote(whenDown.ofMove());

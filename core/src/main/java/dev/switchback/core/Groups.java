@@ -13,24 +13,28 @@ final class Groups {
     private Groups() {}
 
     /** {@code target} is null for a plan within the group's own store. */
-    static void requirePlainMove(Dataset dataset, Plan plan, @Nullable StoreSpec target) {
+    static void requirePlainMove(Plan plan, @Nullable StoreSpec target) {
         if (target == null
                 || !plan.keepsEverything()
                 || !plan.dropAtContract().isEmpty()
                 || Stream.of(plan.record(), plan.normalize(), plan.addToOld()).anyMatch(Objects::nonNull)) {
-            refuse(dataset, "moves to another store as it is, and cannot be reshaped");
+            throw refusal(plan.dataset(), "moves to another store as it is, and cannot be reshaped");
         } else if (target.shards().size() > 1 || plan.placement() != null) {
-            refuse(dataset, "moves to a store of one shard, with no placement");
+            throw refusal(plan.dataset(), "moves to a store of one shard, with no placement");
         }
     }
 
     /** Does nothing for any other dataset. */
     static void refuse(Dataset dataset, String because) {
         if (dataset.layout().holdsAGroup()) {
-            throw ProblemException.refused(
-                    "not_supported",
-                    dataset.name() + " is a group, which " + because,
-                    "for that, release it, and adopt the tables with a record_key");
+            throw refusal(dataset.name(), because);
         }
+    }
+
+    private static ProblemException refusal(String dataset, String because) {
+        return ProblemException.refused(
+                "not_supported",
+                dataset + " is a group, which " + because,
+                "for that, release it, and adopt the tables with a record_key");
     }
 }

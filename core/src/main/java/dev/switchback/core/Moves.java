@@ -53,7 +53,7 @@ final class Moves {
     /** The store that the plan moves to, or null if it stays in the dataset's own. */
     static @Nullable StoreSpec target(State state, Dataset dataset, Plan plan) {
         if (plan.store().equals(dataset.store().name())) {
-            Groups.requirePlainMove(dataset, plan, null);
+            Groups.requirePlainMove(plan, null);
             if (plan.placement() != null || plan.detachAfter() != null || plan.whenDown() == WhenDown.WAIT) {
                 throw ProblemException.refused(
                         "not_a_move",
@@ -73,7 +73,7 @@ final class Moves {
                     "there is no store named " + plan.store(),
                     "define it in the plan, or run: switchback store " + plan.store() + " URL...");
         }
-        Groups.requirePlainMove(dataset, plan, target);
+        Groups.requirePlainMove(plan, target);
         Stores.refuseSharedShards(dataset.store(), target);
         Datasets.refuseTakenTables(
                 state,

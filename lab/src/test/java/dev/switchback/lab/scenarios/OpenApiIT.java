@@ -18,6 +18,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.Freeze;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.protocol.operator.MoveDraft;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Throttle;
@@ -86,6 +87,14 @@ class OpenApiIT extends SearchScenario {
                 200,
                 new Command.DefineSearchStore(
                         new SearchStoreSpec(SERVER, List.of(cluster.fleet().search()))));
+        Path group = Path.of(cluster.file("group.yaml", "{dataset: shop, store: main, group: all}"));
+        Path move = Path.of(
+                cluster.file("move.yaml", "{migration: move, dataset: shop, reversible_for: 1d, to: {store: shop}}"));
+        call(
+                "previewMove",
+                409,
+                withoutNulls(
+                        new MoveDraft(DatasetFile.read(group).dataset(), ((PlanFile) AnyPlanFile.read(move)).plan())));
         Path dataset = Path.of(cluster.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
         send(200, new Command.Adopt(DatasetFile.read(dataset).dataset(), null));
 
