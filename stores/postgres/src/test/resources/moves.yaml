@@ -383,7 +383,7 @@ refusals:
     says: quiet on the partition all_things
   a missing extension:
     setup: CREATE EXTENSION citext; ALTER TABLE things ADD mail citext;
-    says: run CREATE EXTENSION citext on each new shard
+    says: run CREATE EXTENSION citext SCHEMA public on each new shard
   an operator:
     setup: |
       CREATE OPERATOR === (LEFTARG = text, RIGHTARG = text, FUNCTION = texteq);
