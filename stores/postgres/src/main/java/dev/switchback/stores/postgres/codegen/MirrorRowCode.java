@@ -52,14 +52,14 @@ record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, M
                                 identity.size(),
                                 i -> "o." + Sql.identifier(identity.get(i)) + " = $" + (i + 1)))
                 .with("converted", converted("o.", next.stored()))
-                .with("assignments", Sql.list(assigned(), name -> "%s = r.%1$s".formatted(Sql.identifier(name))))
+                .with("assignments", Assignments.of(layouts.form(), assigned(), "r."))
                 .with(
                         "heldColumns",
                         Sql.list(
                                 assigned(),
-                                name -> "t." + Sql.identifier(name) + "::"
-                                        + layouts.form().typeOf(next.table().column(name))))
-                .with("wantedColumns", Sql.columns("r.", assigned()))
+                                column -> "t." + column.quoted() + "::"
+                                        + layouts.form().typeOf(column)))
+                .with("wantedColumns", Sql.columns("r.", Table.names(assigned())))
                 .with("convertedBack", converted("t.", old.table().columns()))
                 .with("oldColumns", Sql.columns("o.", Pins.namesOf(old)))
                 .render("codegen/mirror_row#function");
@@ -78,10 +78,10 @@ record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, M
                 .fill("${code}.mirror_row_${n}(${arguments})");
     }
 
-    private List<String> assigned() {
-        return Table.names(next.stored().stream()
+    private List<Column> assigned() {
+        return next.stored().stream()
                 .filter(column -> !column.alwaysIdentity() && !next.identity().contains(column.name()))
-                .toList());
+                .toList();
     }
 
     private String converted(String prefix, List<Column> targets) {

@@ -118,12 +118,12 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
 
     private Scope ofRoot(Scope scope) {
         MappedTable root = blueprint.old().root();
-        List<String> assigned = assigned();
+        List<String> assigned = Table.names(assigned());
         List<String> fields = Table.names(fieldsOfRoot());
         Scope named = scope.with("typesHold", typesHold(scope))
                 .with("beginStoring", scope.render(TEMPLATES + "begin_storing"))
                 .with("endStoring", scope.render(TEMPLATES + "end_storing"))
-                .with("assignments", Sql.list(assigned, name -> "%s = _given.%1$s".formatted(Sql.identifier(name))))
+                .with("assignments", Assignments.of(form, assigned(), "_given."))
                 .with("held", Sql.columns("t.", assigned))
                 .with("wanted", Sql.columns("_given.", assigned))
                 .with("names", Sql.columns("", root.storedNames()))
@@ -139,11 +139,11 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         return blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true";
     }
 
-    private List<String> assigned() {
+    private List<Column> assigned() {
         MappedTable root = blueprint.old().root();
-        return Table.names(root.stored().stream()
+        return root.stored().stream()
                 .filter(column -> !column.alwaysIdentity() && !root.key().contains(column.name()))
-                .toList());
+                .toList();
     }
 
     private List<Column> fieldsOfRoot() {

@@ -111,11 +111,13 @@ ${requireWritten}
 -- name: update_changed
     _reached := true;
     IF cardinality(_changed${n}) > 1 AND (${triesOrders} OR current_setting(${parking}, true) = 'on') IS TRUE AND ${code}.has_unique_rules(${tableName}) THEN
-      _reached := ${code}.update_in_some_order(${tableName}, ${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n}, ${identityText});
+      _reached := ${code}.update_in_some_order(${tableName}, ${tableText}, ${sameRowText}${inTheirPartitions},
+                                               ${assignmentTexts}, _changed${n}, _columns${n}, ${identityText});
     ELSIF _columns${n}[1] IS NULL THEN
 ${ofAllColumns}
     ELSE
-      _reached := ${code}.update_columns(${tableName}, ${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n});
+      _reached := ${code}.update_columns(${tableName}, ${tableText}, ${sameRowText}${inTheirPartitions},
+                                         ${assignmentTexts}, _changed${n}, _columns${n});
     END IF;
     IF NOT _reached THEN
 ${requireUpdated}
@@ -141,6 +143,18 @@ WHERE t.ctid = r._place AND t.tableoid = r._partition;
     IF _gone${n} IS NOT NULL THEN
       RAISE check_violation USING MESSAGE = format('it leaves a row of %s out of its record', ${tableName});
     END IF;
+
+-- name: held_if_equal
+-- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN ${held} = ${given}${collate} THEN ${held} ELSE ${given} END
+
+-- name: held_if_identical
+CASE WHEN record_image_eq(ROW(${held}::${type}), ROW(${given}::${type})) THEN ${held} ELSE ${given} END
+
+-- name: in_their_partitions
+-- More of the text of a condition. A statement that is planned each time then has only these rows' partitions to plan.
+|| format(' AND t.%I = ANY (%L)', ${name},
+          ARRAY(SELECT DISTINCT to_jsonb(r.${column}) #>> '{}' FROM unnest(_changed${n}) r))
 
 -- name: update_one
 UPDATE ${table} t SET ${assignments} WHERE ${sameRow};
