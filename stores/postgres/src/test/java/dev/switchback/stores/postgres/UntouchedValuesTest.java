@@ -19,7 +19,9 @@ class UntouchedValuesTest {
     @Test
     void inOneDatabase() throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree(TABLES)).adopt()) {
-            rig.expand(rig.draft("ALTER TABLE scans ALTER views TYPE bigint")).copy().verify();
+            rig.expand(rig.draft("ALTER TABLE scans ALTER views TYPE bigint"))
+                    .copy()
+                    .verify();
             List<String> before = largeValues(rig.database);
 
             rig.patch("1", "{\"views\": 1}");
@@ -36,7 +38,8 @@ class UntouchedValuesTest {
 
     @Test
     void inAMove() throws SQLException {
-        try (MoveRig rig = new MoveRig(SCHEMA, Json.MAPPER.readTree(TABLES)).start().fill()) {
+        try (MoveRig rig =
+                new MoveRig(SCHEMA, Json.MAPPER.readTree(TABLES)).start().fill()) {
             List<String> inOld = largeValues(rig.old);
             List<String> inNew = largeValues(rig.next.getFirst());
 
@@ -66,7 +69,8 @@ class UntouchedValuesTest {
 
     /** The bytes that each table of that name has for them. */
     private static List<String> largeValues(Database store) throws SQLException {
-        List<String> sizes = store.texts("SELECT pg_relation_size(reltoastrelid) FROM pg_class WHERE relname = 'scans' ORDER BY oid");
+        List<String> sizes = store.texts(
+                "SELECT pg_relation_size(reltoastrelid) FROM pg_class WHERE relname = 'scans' ORDER BY oid");
         assertThat(sizes).isNotEmpty().doesNotContain("0");
         return sizes;
     }

@@ -10,8 +10,18 @@ import java.util.Set;
 final class Assignments {
     /** Those whose values are too small to be kept apart from their row, or all but always. */
     private static final Set<String> SMALL_TYPES = Set.of(
-            "smallint", "integer", "bigint", "numeric", "real", "double precision", "boolean", "uuid", "date", "interval",
-            "timestamp with time zone", "timestamp without time zone");
+            "smallint",
+            "integer",
+            "bigint",
+            "numeric",
+            "real",
+            "double precision",
+            "boolean",
+            "uuid",
+            "date",
+            "interval",
+            "timestamp with time zone",
+            "timestamp without time zone");
 
     private Assignments() {}
 
@@ -27,7 +37,8 @@ final class Assignments {
         return new Scope()
                 .with("held", "t." + column.quoted())
                 .with("type", form.typeOf(column))
-                .with("collate", column.collate()).with("given", given)
+                .with("collate", column.collate())
+                .with("given", given)
                 .render("codegen/store#" + (column.equalsExactly() ? "held_if_equal" : "held_if_identical"));
     }
 }

@@ -53,7 +53,8 @@ public record Bypasses(Blueprint blueprint) {
     Scope aroundRequest(Scope scope, String keys) {
         boolean splitting = blueprint.migration() != null;
         Scope filled = asking(scope).with("keys", keys).with("tables", Sql.textArray(blueprint.tableNames()));
-        return scope.with("requireUnloaded", splitting ? filled.render("codegen/bypasses#before_request") : "")
+        return scope.with("wasBypassed", splitting ? filled.get("wasBypassed") : "false")
+                .with("requireUnloaded", splitting ? filled.render("codegen/bypasses#before_request") : "")
                 .with("requireNoLoadSince", splitting ? filled.render("codegen/bypasses#after_request") : "");
     }
 

@@ -58,7 +58,8 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                         ? scope.with("rowsAreRecords", MoveCode.rowsAreRecords(blueprint))
                                                 .render("move/move_own#after_write")
                                         : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
-                        .with("afterMirror", new PendingCode(blueprint).afterMirror(scope, TEMPLATES + "after_mirror"))
+                        .with("vetBefore", splitting ? scope.render(TEMPLATES + "vet_before") : "")
+                        .with("lookAgain", splitting ? lookAgain(scope) : "")
                         .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
                         .with(
                                 "loadAuthority",
@@ -66,6 +67,12 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                         ? scope.with("authority", "f.authority").render("codegen/routed#load_authority")
                                         : scope.get("loadOld"))
                         .render(TEMPLATES + "functions");
+    }
+
+    private String lookAgain(Scope scope) {
+        Scope asking = scope.with("isPlain", new Effects(blueprint).isPlain());
+        return asking.with("afterMirror", asking.render(TEMPLATES + "after_mirror"))
+                .render(TEMPLATES + "look_again");
     }
 
     /**

@@ -256,8 +256,9 @@ record StoreCode(
         if (assigned(table).isEmpty()) {
             return "";
         }
-        Scope scope = scopeOf(table).with("assignments", Assignments.of(layouts.form(), assigned(table), "r."))
- .with("inTheirPartitions", inTheirPartitions(table));
+        Scope scope = scopeOf(table)
+                .with("assignments", Assignments.of(layouts.form(), assigned(table), "r."))
+                .with("inTheirPartitions", inTheirPartitions(table));
         return scope.with("ofAllColumns", write(scope, "_changed", "update_one", byPlace("update", table), null))
                 .with("triesOrders", purpose != Purpose.EXACT_MIRROR)
                 .with("requireUpdated", ofRequest(scope, "require_updated"))
@@ -270,10 +271,14 @@ record StoreCode(
                         && table.identity().contains(column.name())
                         && table.table().partitionColumns().contains(column.name()))
                 .toList();
-        return Sql.join("", deciding, column -> "\n" + layouts.scopeOf(table)
-                .with("column", column.quoted())
-                .with("name", Sql.literal(column.name()))
-                .render("codegen/store#in_their_partitions"));
+        return Sql.join(
+                "",
+                deciding,
+                column -> "\n"
+                        + layouts.scopeOf(table)
+                                .with("column", column.quoted())
+                                .with("name", Sql.literal(column.name()))
+                                .render("codegen/store#in_their_partitions"));
     }
 
     private List<Column> assigned(MappedTable table) {

@@ -55,17 +55,19 @@ DECLARE
   _after ${code}.record;
   _stored boolean;
   _shared_only ${code}.key[];
+  _bypassed boolean;
   _bypass text;
   _found record;
 BEGIN
-  SELECT f.epoch, f.mark, ${writesOneRow} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
+  SELECT f.epoch, f.mark, ${writesOneRow}, ${wasBypassed}
+  INTO _fence, _answer.mark, _quiet, _bypassed FROM (${fenceOfK}) f;
   IF ${writeIsStale} THEN
     _ignored := ${code}.epochs();
     _answer.outcome := 'STALE';
     RETURN _answer;
   END IF;
 ${beforeWrite}
-${requireUnloaded}
+${vetBefore}
 
   -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
   IF NOT (${isOneRow} AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
@@ -120,8 +122,7 @@ ${endRequest}
   END IF;
 ${afterWrite}
 ${mirrorNoted}
-${afterMirror}
-${requireNoLoadSince}
+${lookAgain}
 
   _answer.record := to_json(_after);
 ${requireRoom}
@@ -178,6 +179,18 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
 
 -- name: fire_deferred
 PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names OFFSET 0) found WHERE names IS NOT NULL;
+
+-- name: vet_before
+  IF _bypassed THEN
+${requireUnloaded}
+  END IF;
+
+-- name: look_again
+  -- Each such condition is a statement, so one stands for both.
+  IF NOT (${isPlain}) OR ${wasBypassed} THEN
+${afterMirror}
+${requireNoLoadSince}
+  END IF;
 
 -- name: after_mirror
   -- As in routed.sql.

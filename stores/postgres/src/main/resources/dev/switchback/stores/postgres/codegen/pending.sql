@@ -49,8 +49,9 @@ CREATE TABLE ${code}.postponed (${keyDefinition}, PRIMARY KEY (${keyNames}));
 CREATE TABLE ${code}.reminders ();
 ALTER TABLE ${code}.reminders REPLICA IDENTITY FULL;
 
+-- It names each argument once, so that the planner puts it in line. Otherwise each transaction would plan it anew.
 CREATE FUNCTION ${code}.without_entry(_entries text, _entry text) RETURNS text IMMUTABLE
-RETURN CASE strpos(_entries, _entry) WHEN 0 THEN _entries ELSE overlay(_entries PLACING '' FROM strpos(_entries, _entry) FOR length(_entry)) END;
+RETURN regexp_replace(_entries, _entry, '', 'q');
 
 -- It runs as the writer, under the writer's search path.
 CREATE FUNCTION ${code}.begin_statement() RETURNS trigger LANGUAGE plpgsql AS $switchback$

@@ -75,7 +75,7 @@ BEGIN
 END $switchback$;
 
 -- name: values_stay
-    IF _changed${n} IS NOT NULL OR _gone${n} IS NOT NULL AND _added${n} IS NOT NULL THEN
+    IF _seen_plain IS NOT TRUE AND (_changed${n} IS NOT NULL OR _gone${n} IS NOT NULL AND _added${n} IS NOT NULL) THEN
       IF NOT ${isPlain} AND ${code}.has_referred_values(${tableName}) THEN
         PERFORM ${code}.require_values_stay(${tableName}, ${tableText}, ${sameRecordText}, ${sameRowText}, ${storedNames}, _changed${n} || _added${n});
       END IF;

@@ -15,6 +15,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
 ${declarations}
 BEGIN
 ${comparisons}
@@ -57,6 +58,8 @@ _gone${n} IS NOT NULL OR _changed${n} IS NOT NULL OR _added${n} IS NOT NULL
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW(${merged})::${rowType} AS _row, w._present AS _wanted, ${isHeld} AS _held, ${changedColumns} AS _columns
                      FROM ${differing} LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed${n} := array_append(_changed${n}, _difference._row);
       _columns${n} := array_append(_columns${n}, _difference._columns);

@@ -98,7 +98,9 @@ END $switchback$;
       PERFORM ${code}.require_ties_kept(${tableName}, ${sameRowText}, ${storedNames}, ARRAY(SELECT ROW(t.*)::${rowType} FROM (${rows}) t WHERE (${identity}) IS NOT NULL));
 
 -- name: deletes
-    SELECT CASE WHEN NOT ${isPlain} THEN ${code}.knotted() END INTO _knotted;
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT ${isPlain} THEN ${code}.knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
 ${deletes}

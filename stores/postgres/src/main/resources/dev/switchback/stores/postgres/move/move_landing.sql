@@ -12,8 +12,10 @@ RETURN (_epoch, _counter) > (_than_epoch, _than_counter);
 
 -- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
 CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}),
+                          set_config(${landing}, 'on', true));
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}), set_config(${landing}, 'on', true);
   IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL
     OR ${code}.is_mirror_at(_stamps[bucket + 1], epoch, authority))
       FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
