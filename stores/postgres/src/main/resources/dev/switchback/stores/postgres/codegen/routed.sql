@@ -265,7 +265,9 @@ ${query}
 ) q WHERE ${matches} OFFSET 0)
 
 -- name: tags
-ARRAY['*', CASE WHEN array_remove(${asked}if_match || ${asked}if_none_match, '*') <> '{}' AND ${code}.tags_stand()
+-- AND goes on past a null, and tags_stand reads the catalog.
+ARRAY['*', CASE WHEN (array_remove(${asked}if_match || ${asked}if_none_match, '*') <> '{}') IS TRUE
+                     AND ${code}.tags_stand()
                 THEN concat(${shownEpoch}, '.', coalesce(v.counter, 0)) END]
 
 -- name: outcome
