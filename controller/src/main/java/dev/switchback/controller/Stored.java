@@ -19,7 +19,7 @@ final class Stored {
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
     private static final Pattern OF_FORMAT_6 =
-            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true");
+            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true|\"acknowledge\":\"queued\"");
 
     private Stored() {}
 

@@ -19,6 +19,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
@@ -88,7 +89,18 @@ class StoredTest {
 
     private static IndexPlan indexPlan(WhenDown whenDown) {
         return new IndexPlan(
-                "build", "people", Duration.ZERO, "staff", "staff", "search", null, "{}", "{}", "SELECT", whenDown);
+                "build",
+                "people",
+                Duration.ZERO,
+                "staff",
+                "staff",
+                "search",
+                null,
+                "{}",
+                "{}",
+                "SELECT",
+                whenDown,
+                Acknowledge.INDEXED);
     }
 
     private static int formatOf(Object content) {

@@ -12,6 +12,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexOrders;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -171,11 +172,16 @@ final class IndexStatuses {
                         + " is cleared once store " + index.store() + " answers");
         return Stream.of(
                         IndexSuspensions.notes(index),
-                        index.releasing() ? Stream.<String>empty() : Stream.of(PLAIN_SQL),
+                        index.releasing() ? Stream.<String>empty() : Stream.of(whoWaits()),
                         index.cutOver() ? lostByRollback().stream() : Stream.<String>empty(),
                         leftovers)
                 .flatMap(notes -> notes)
                 .toList();
+    }
+
+    private String whoWaits() {
+        IndexOrders orders = Views.orders(state, index);
+        return staying().allMatch(orders::awaits) ? PLAIN_SQL : Acknowledge.WHAT_QUEUING_GIVES_UP;
     }
 
     /** Names the records that the old layout cannot hold. They stop no rollback, since PostgreSQL has them whole. */

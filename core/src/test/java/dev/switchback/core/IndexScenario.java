@@ -6,6 +6,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
@@ -64,7 +65,8 @@ final class IndexScenario {
                 json,
                 json,
                 "SELECT 1",
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                Acknowledge.INDEXED);
     }
 
     static Command start(IndexPlan plan) {

@@ -16,6 +16,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
@@ -177,7 +178,8 @@ class IndexSuspensionsTest {
                 "{}",
                 "{}",
                 "SELECT 1",
-                WhenDown.WAIT);
+                WhenDown.WAIT,
+                Acknowledge.INDEXED);
         IndexScenario world =
                 IndexScenario.serving().run(IndexScenario.start(plan)).settle();
         lose(world, oldest(world));

@@ -115,6 +115,15 @@ final class Index {
         return layouts().map(layout -> courier(shard, layout));
     }
 
+    /** Those that a write waits for. No agent serves under orders from before a layout was added. */
+    Stream<IndexCourier> awaitedCouriers(int shard) {
+        IndexOrders now = orders;
+        return now.attached().stream()
+                .map(IndexOrders.Attached::layout)
+                .filter(layout -> now.awaits(layout.id()))
+                .map(layout -> courier(shard, layout));
+    }
+
     void create(IndexLayout layout) {
         store.create(
                 layout,

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Holds back an ordinary shard's acknowledgements until every attached index has the writes, or is suspended. */
+/** Holds back an ordinary shard's acknowledgements until every index that they wait for has the writes, or is suspended. */
 public record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirmer {
 
     @Override

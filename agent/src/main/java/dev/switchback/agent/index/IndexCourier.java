@@ -55,7 +55,7 @@ public final class IndexCourier {
     private final Thinning thinning = new Thinning();
     private final Leeway leeway = new Leeway(System::nanoTime);
     private volatile boolean detached;
-    private volatile boolean backlog;
+    private final Backlog backlog = new Backlog(System::nanoTime);
     private volatile long lastTakenNanos = System.nanoTime();
     private volatile @Nullable Long drainedAsOfNanos;
 
@@ -112,6 +112,13 @@ public final class IndexCourier {
             var _ = rounds.next(RETRY_FOR);
         }
         return why;
+    }
+
+    /** Why a layout that takes writes should be suspended all the same, which bounds its outbox. */
+    Optional<String> overrun() {
+        return backlog.isPastBound() && !index.orders().awaits(layout.id())
+                ? Optional.of("the index " + layout.concreteIndex() + " does not keep up with the writes")
+                : Optional.empty();
     }
 
     Outage outage() {
@@ -293,7 +300,7 @@ public final class IndexCourier {
 
     private void carryOutbox(Rounds<Done>.Round round, Satchel.Load load) {
         long began = System.nanoTime();
-        List<List<String>> awaited = backlog ? round.keys() : List.of();
+        List<List<String>> awaited = backlog.exists() ? round.keys() : List.of();
         List<List<String>> first = awaited.stream().distinct().toList();
         int done = 0;
         while (done < first.size()) {
@@ -307,11 +314,11 @@ public final class IndexCourier {
         }
         Feed.Batch batch = read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE, load.held()));
         List<Feed.Entry> taken = batch.entries();
-        backlog = batch.more();
+        backlog.noteTake(batch.more());
         if (!taken.isEmpty()) {
             lastTakenNanos = began;
         }
-        if (land(round, load, taken, began) && !backlog) {
+        if (land(round, load, taken, began) && !batch.more()) {
             drainedAsOfNanos = began;
             round.answer(new Done());
         }

@@ -3,6 +3,7 @@ package dev.switchback.agent.index;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.Feed;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tries an index plan on a sample of real records, and changes nothing. */
 public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
@@ -75,7 +77,11 @@ public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
                         (long) (bytes * scale),
                         seconds,
                         warnings,
-                        rehearsed.notes(),
+                        Stream.concat(
+                                        rehearsed.notes().stream(),
+                                        Stream.of(Acknowledge.WHAT_QUEUING_GIVES_UP)
+                                                .filter(_ -> plan.acknowledge() == Acknowledge.QUEUED))
+                                .toList(),
                         null),
                 rehearsed.design());
     }

@@ -390,7 +390,10 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 .map(
                         why -> Blocker.of(
                                 Blocker.MIRROR_UNAVAILABLE,
-                                "no write is acknowledged, because " + why,
+                                (index.awaitedCouriers(shard).findAny().isPresent()
+                                                ? "no write is acknowledged"
+                                                : "writes stay queued")
+                                        + ", because " + why,
                                 "mend the index, or go on without it: rollback --detach for a new layout, or release. Unless its plan says when_down: wait, it is suspended as soon as the controllers and the first shard answer"));
     }
 

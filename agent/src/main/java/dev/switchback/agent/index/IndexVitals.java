@@ -59,6 +59,7 @@ final class IndexVitals {
         Outage looks = looks(suspended);
         // The first words stay, since each change of them would enter the controllers' log.
         failure = vitals.loss(LOST_AFTER, courier.outage(), looks)
+                .or(courier::overrun)
                 .map(why -> failure == null ? why : failure)
                 .orElse(null);
 
@@ -78,7 +79,9 @@ final class IndexVitals {
 
     /** To be asked several times a second while {@link #condition} is not. It does not ask the shard. */
     boolean isLost() {
-        return vitals.loss(LOST_AFTER, courier.outage(), looks(false)).isPresent();
+        return vitals.loss(LOST_AFTER, courier.outage(), looks(false))
+                .or(courier::overrun)
+                .isPresent();
     }
 
     /** Where a layout may not be suspended, only this tells of its loss while nobody writes. */

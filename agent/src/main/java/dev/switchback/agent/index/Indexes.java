@@ -127,13 +127,14 @@ public final class Indexes implements AutoCloseable {
         }
     }
 
+    /** Those that the shard's writes wait for. */
     public List<IndexCourier> couriers(String dataset, int shard) {
         Map<String, Held> held = indexes;
         return held.isEmpty()
                 ? List.of()
                 : held.values().stream()
                         .filter(each -> each.dataset().name().equals(dataset))
-                        .flatMap(each -> each.index().couriers(shard))
+                        .flatMap(each -> each.index().awaitedCouriers(shard))
                         .toList();
     }
 

@@ -4,6 +4,7 @@ import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.search.IndexPlan;
@@ -40,7 +41,8 @@ class IndexRehearsalTest {
                 null,
                 null,
                 "",
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                Acknowledge.INDEXED);
 
         assertThatThrownBy(() -> rehearsal.run(new IndexInspection(null, null, null, plan, true)))
                 .isInstanceOf(ProblemException.class)

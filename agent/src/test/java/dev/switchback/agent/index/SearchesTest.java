@@ -8,6 +8,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -261,7 +262,8 @@ class SearchesTest {
                         "{}",
                         "{}",
                         "SELECT",
-                        WhenDown.SUSPEND),
+                        WhenDown.SUSPEND,
+                        Acknowledge.INDEXED),
                 new IndexDesign(null, 0));
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.WhenDown;
@@ -23,7 +24,7 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
 
     static IndexPlanFile parse(YamlValue document) {
         refuseMisplaced(document);
-        Fields file = document.fields("migration", "dataset", "reversible_for", "when_down", "index");
+        Fields file = document.fields("migration", "dataset", "reversible_for", "when_down", "acknowledge", "index");
         Fields index = new Fields(file.required("index"), OF_THE_INDEX);
         YamlValue store = index.required("store");
         SearchStoreDefinition definition = SearchStoreDefinition.in(store);
@@ -41,8 +42,18 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
                 json(index, "settings", existing),
                 json(index, "mappings", existing),
                 index.required("document").query(),
-                PlanFile.whenDown(file).orElse(WhenDown.SUSPEND));
+                PlanFile.whenDown(file).orElse(WhenDown.SUSPEND),
+                acknowledge(file));
         return new IndexPlanFile(plan, definition);
+    }
+
+    private static Acknowledge acknowledge(Fields file) {
+        Optional<YamlValue> queued = file.optional("acknowledge")
+                .filter(choice -> choice.oneOf(List.of("indexed", "queued")).equals("queued"));
+        if (queued.isPresent() && PlanFile.whenDown(file).equals(Optional.of(WhenDown.WAIT))) {
+            throw queued.get().error("when_down: wait has every write wait for the index; keep one of the two");
+        }
+        return queued.isPresent() ? Acknowledge.QUEUED : Acknowledge.INDEXED;
     }
 
     private static void refuseMisplaced(YamlValue document) {

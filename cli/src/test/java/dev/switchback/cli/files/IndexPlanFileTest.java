@@ -3,6 +3,7 @@ package dev.switchback.cli.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
@@ -31,6 +32,13 @@ class IndexPlanFileTest {
     Path dir;
 
     @Test
+    void writesMayBeQueuedUnlessTheyAreToWait() throws IOException {
+        assertThat(read(HEAD + "acknowledge: Queued\n").plan().acknowledge()).isEqualTo(Acknowledge.QUEUED);
+        assertThatThrownBy(() -> read(HEAD + "acknowledge: queued\nwhen_down: wait\n"))
+                .hasMessageContaining("keep one of the two");
+    }
+
+    @Test
     void theAliasAndTheWindowHaveDefaults() throws IOException {
         assertThat(read(HEAD).plan())
                 .isEqualTo(new IndexPlan(
@@ -44,7 +52,8 @@ class IndexPlanFileTest {
                         "{}",
                         "{}",
                         "SELECT name FROM record",
-                        WhenDown.SUSPEND));
+                        WhenDown.SUSPEND,
+                        Acknowledge.INDEXED));
         assertThat(read(HEAD + "  existing: legacy\n  alias: staff\n").plan())
                 .extracting(IndexPlan::existing, IndexPlan::alias, IndexPlan::settings, IndexPlan::mappings)
                 .containsExactly("legacy", "staff", null, null);

@@ -49,7 +49,7 @@ final class Race {
     @Option(
             names = "--until",
             paramLabel = "verified|contracted",
-            description = "Where a split or a move ends. Default: contracted.")
+            description = "Where the job ends. Default: contracted.")
     private End until = End.CONTRACTED;
 
     private final int recordsPerWrite;

@@ -11,8 +11,10 @@ import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Waiting;
+import dev.switchback.protocol.search.Acknowledge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -41,6 +43,9 @@ final class ReindexScenario implements Callable<Integer> {
             converter = Setup.Positive.class,
             description = "Searches a second. Default: ${DEFAULT-VALUE}.")
     private int searchesPerSecond = 50;
+
+    @Option(names = "--acknowledge", paramLabel = "indexed|queued", description = "The plan's. Default: indexed.")
+    private Acknowledge acknowledge = Acknowledge.INDEXED;
 
     private final List<JobRun> ours = new ArrayList<>();
     private final List<Searches> searches = new ArrayList<>();
@@ -77,7 +82,9 @@ final class ReindexScenario implements Callable<Integer> {
                     .call("GET", "/" + Documents.INDEX + "/_stats/store", "")
                     .at("/_all/primaries/store/size_in_bytes")
                     .asDouble());
-            try (Reindex job = Reindex.beside(rig, tables, searchesPerSecond)) {
+            try (Reindex job = acknowledge == Acknowledge.QUEUED
+                    ? Reindex.queuedBeside(rig, tables, searchesPerSecond)
+                    : Reindex.beside(rig, tables, searchesPerSecond)) {
                 takeTurns(server, tables, job);
             }
         }
@@ -112,6 +119,9 @@ final class ReindexScenario implements Callable<Integer> {
                     sent.figures(Steps.HANDOVERS::contains),
                     SwitchWaits.of(sent.dueIn(_ -> true), sent.dueIn(Steps.HANDOVERS::contains)),
                     sent.figures(notThePeer).failed()));
+            if (race.endsAtVerified()) {
+                return;
+            }
             // Unlike verify, it always reads everything.
             double seconds =
                     job.operator().run("repair", Documents.INDEX, "--wait").seconds();
@@ -121,6 +131,12 @@ final class ReindexScenario implements Callable<Integer> {
     }
 
     private Steps.Verified rebuild(Reindex job) {
+        if (race.endsAtVerified()) {
+            setup.warmUp(job);
+            Steps.Verified verified = race.start(setup, job, new Commentary());
+            Race.show(verified);
+            return verified;
+        }
         Steps.Verified verified = race.toLastCutover(setup, job);
         long began = System.nanoTime();
         job.step("verify");
@@ -134,8 +150,13 @@ final class ReindexScenario implements Callable<Integer> {
     private Report report() {
         Report report = race.report(setup, "reindex")
                 .put("searches_per_second", searchesPerSecond)
+                .put("acknowledge", acknowledge.name().toLowerCase(Locale.ROOT))
                 .race(ours, "", List.of(), limits);
         if (!ours.isEmpty()) {
+            report.cost("before_search_p99_ms", searches, run -> run.before().readP99())
+                    .cost("search_p99_ms", searches, run -> run.migrating().readP99());
+        }
+        if (!ours.isEmpty() && !race.endsAtVerified()) {
             report.put("rows", setup.records)
                     .put("bytes", Math.round(Report.median(bytes, Double::doubleValue)))
                     .gain("compared_documents_per_second", comparedPerSecond, Double::doubleValue)
@@ -148,8 +169,6 @@ final class ReindexScenario implements Callable<Integer> {
                             "both_layouts_write_p99_ms",
                             ours,
                             run -> run.handovers().writeP99())
-                    .cost("before_search_p99_ms", searches, run -> run.before().readP99())
-                    .cost("search_p99_ms", searches, run -> run.migrating().readP99())
                     .put("max_search_hold_ms", longest(run -> run.handovers().longestWait()))
                     .put("max_switch_pause_ms", longest(run -> run.switches().pause()))
                     .put(

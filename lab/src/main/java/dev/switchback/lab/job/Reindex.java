@@ -15,9 +15,9 @@ public final class Reindex extends Steps {
 
     private final SearchLoad searches;
 
-    private Reindex(Rig rig, Load load, SearchLoad searches) {
+    private Reindex(Rig rig, Load load, SearchLoad searches, String plan) {
         // An operator of its own, since the gates are checked on one migration's commands.
-        super(rig, new Operator(rig.fleetFolder()), load, PLAN);
+        super(rig, new Operator(rig.fleetFolder()), load, plan);
         this.searches = searches;
     }
 
@@ -29,7 +29,14 @@ public final class Reindex extends Steps {
 
     /** Starts the searches, which need the first index. */
     public static Reindex beside(Rig rig, Job job, int searchesPerSecond) {
-        return new Reindex(rig, job.load(), SearchLoad.start(rig.fleet(), job.load(), searchesPerSecond));
+        return new Reindex(rig, job.load(), SearchLoad.start(rig.fleet(), job.load(), searchesPerSecond), PLAN);
+    }
+
+    /** The same under {@code acknowledge: queued}. */
+    public static Reindex queuedBeside(Rig rig, Job job, int searchesPerSecond) {
+        SearchLoad searches = SearchLoad.start(rig.fleet(), job.load(), searchesPerSecond);
+        searches.expectQueuedRebuild(List.of("index-employees", "rebuild-index"));
+        return new Reindex(rig, job.load(), searches, PLAN + "acknowledge: queued\n");
     }
 
     public SearchLoad searches() {

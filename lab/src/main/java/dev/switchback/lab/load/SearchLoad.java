@@ -71,6 +71,9 @@ public final class SearchLoad implements AutoCloseable {
     private final Queue<Search> searches = new ConcurrentLinkedQueue<>();
     private final List<Snapshot> indexes = new CopyOnWriteArrayList<>();
     private final AtomicLong answers = new AtomicLong();
+    private final long began = System.nanoTime();
+    private volatile @Nullable List<String> queuedRebuild;
+    private volatile boolean loneLayoutIsAwaited;
 
     private SearchLoad(FleetInfo fleet, Load load) {
         this.fleet = fleet;
@@ -136,12 +139,54 @@ public final class SearchLoad implements AutoCloseable {
         if (names.isEmpty()) {
             throw new IllegalStateException("the search server has no index " + pattern);
         }
-        names.forEach(index -> indexes.add(server.read(index, documents)));
+        names.forEach(index -> checkpoint(index, () -> Long.MAX_VALUE));
     }
 
     /** For one index that may be suspended. It asks {@code owedUntil} after reading. */
     public void checkpoint(String index, LongSupplier owedUntil) {
-        indexes.add(SearchServer.of(fleet).read(index, documents).owedUntil(owedUntil.getAsLong()));
+        SearchServer server = SearchServer.of(fleet);
+        long drained = Long.MAX_VALUE;
+        if (server.indexes(Documents.INDEX + "-*").size() > 1) {
+            if (queuedRebuild != null) {
+                drained = queuedRebuild.stream()
+                        .mapToLong(layout -> drain("?layout=" + layout))
+                        .min()
+                        .orElseThrow();
+            }
+        } else if (!loneLayoutIsAwaited) {
+            drained = searches.stream()
+                    .map(Search::call)
+                    .filter(Exchange::succeeded)
+                    .mapToLong(Exchange::sent)
+                    .reduce(drain(""), Math::max);
+        }
+        indexes.add(server.read(index, documents).owedUntil(drained).owedUntil(owedUntil.getAsLong()));
+    }
+
+    /** For a rebuild under {@code acknowledge: queued}, from and to these layouts. */
+    public void expectQueuedRebuild(List<String> layouts) {
+        queuedRebuild = layouts;
+    }
+
+    /** For plans with {@code when_down: wait}. */
+    public void expectWritesToWait() {
+        loneLayoutIsAwaited = true;
+    }
+
+    /** A layout that no write waits for owes those that were acknowledged before a search of it. Gives that moment. */
+    private long drain(String parameters) {
+        long sent = System.nanoTime();
+        try {
+            byte[] query = Json.bytes(Map.of("size", 0));
+            return routers.getFirst()
+                                    .send("POST", PATH + parameters, query, TIMEOUT)
+                                    .statusCode()
+                            == 200
+                    ? sent
+                    : began;
+        } catch (IOException lost) {
+            return began;
+        }
     }
 
     /** Stops the searches, drains the load, takes a last {@link #checkpoint()}, and gives every broken promise. */

@@ -88,6 +88,9 @@ abstract class SearchScenario extends QuillmarkScenario {
     final void startLoad() {
         super.startLoad();
         searchLoad = closedAtTheEnd(SearchLoad.start(cluster.fleet(), load, SEARCHES_PER_SECOND));
+        if (whenDown.equals("wait")) {
+            searchLoad.expectWritesToWait();
+        }
     }
 
     @Override

@@ -50,6 +50,28 @@ class SearchSuspensionIT extends SearchScenario {
         expectOnlySearchesFailed();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueuedWriteWaitsForNoLayoutAndTheNextSearchShowsIt(boolean inARebuild) {
+        SearchRelay relay = relay();
+        buildIndex();
+        if (inARebuild) {
+            String queued = cluster.file("queued.yaml", plan() + "acknowledge: queued\n");
+            assertThat(operator.run("plan", queued).output()).contains("has queued it");
+            operator.run("start", queued, "--wait");
+        }
+        assertThat(operator.status(INDEX).notes().toString()).contains("has queued it");
+
+        // So that no suspension can let the write through.
+        cluster.freeze(CONTROLLERS);
+        try (Rule held = relay.hold(call -> call.writes(INDEX + "-.*", ANN))) {
+            records.put(ANN, named("Anna")).expect(200);
+            held.awaitCalls(1);
+        }
+        cluster.thaw(CONTROLLERS);
+        assertThat(firstAnswer("")).containsExactly("Anna");
+    }
+
     @Test
     void aLayoutThatAnswersPingsIsSuspendedOnlyOnceItHoldsAWrite() {
         SearchRelay relay = relay();
@@ -118,6 +140,7 @@ class SearchSuspensionIT extends SearchScenario {
         buildIndex();
         openSearch.call("DELETE", "/" + concreteIndex(first), "");
         records.put(ANN, named("Anna")).expect(200);
+        await("it is suspended", () -> isSuspended(first));
         expectSuspended(first);
         cluster.kill("agent-0", "agent-1");
         cluster.restartWhatIsDown();
@@ -138,6 +161,7 @@ class SearchSuspensionIT extends SearchScenario {
 
         cluster.shards().execute("ALTER FUNCTION shown RENAME TO hidden");
         records.put(ANN, named("Anna")).expect(200);
+        await("it is suspended", () -> isSuspended(first));
         expectSuspended(first);
         assertThat(operator.status(INDEX).blockers().toString()).contains("shown");
 
@@ -146,10 +170,12 @@ class SearchSuspensionIT extends SearchScenario {
     }
 
     @Test
-    void withNoControllerOrNoFirstShardNoWriteIsAcknowledgedWithoutTheLayout() {
+    void withNoControllerOrNoFirstShardNoWriteOfARebuildIsAcknowledgedWithoutTheLayout() {
         buildIndex();
+        start("--wait");
+        String old = concreteIndex(first);
         cluster.freeze(CONTROLLERS);
-        blockWrites(INDEX + "-*", "true");
+        blockWrites(old, "true");
         expectWritesToEndRefused();
 
         cluster.freeze("main-0");
@@ -179,8 +205,13 @@ class SearchSuspensionIT extends SearchScenario {
         WrappedSql wrapped = closedAtTheEnd(new WrappedSql(cluster, DATASET, Side.OLD));
         blockWrites(first, true);
         wrapped.inTransaction(ANN, "UPDATE employees SET name = 'Anna' WHERE id = " + ANN);
+        await("it is suspended", () -> isSuspended(first));
         expectSuspended(first);
 
+        await(
+                "the shard knows",
+                () -> sql.text("SELECT suspended FROM switchbackix_employees.layouts")
+                        .equals("t"));
         try (Rule _ = relay.answer(call -> call.is(index, "_refresh"), _ -> SearchRelay.UNAVAILABLE)) {
             blockWrites(first, false);
             await(

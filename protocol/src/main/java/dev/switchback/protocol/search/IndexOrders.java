@@ -5,6 +5,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.WhenDown;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,19 @@ public record IndexOrders(
                 .map(Attached::layout)
                 .filter(each -> each.id().value() >= layout.value())
                 .allMatch(each -> each.plan().whenDown() == WhenDown.SUSPEND);
+    }
+
+    /** Whether a write waits for this layout. Otherwise it is only queued, and searches and switches wait for the queue. */
+    public boolean awaits(LayoutId layout) {
+        return !maySuspend(layout) || (attached.size() > 1 && newestPlan().acknowledge() == Acknowledge.INDEXED);
+    }
+
+    private IndexPlan newestPlan() {
+        return attached.stream()
+                .map(Attached::layout)
+                .max(Comparator.comparingLong(each -> each.id().value()))
+                .orElseThrow()
+                .plan();
     }
 
     /**

@@ -26,9 +26,11 @@ public record IndexPlan(
         @Nullable String settings,
         @Nullable String mappings,
         String document,
-        WhenDown whenDown) {
+        WhenDown whenDown,
+        Acknowledge acknowledge) {
 
     public IndexPlan {
         whenDown = Objects.requireNonNullElse(whenDown, WhenDown.SUSPEND);
+        acknowledge = Objects.requireNonNullElse(acknowledge, Acknowledge.INDEXED);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -47,12 +48,24 @@ final class Fixtures {
                 json(settings),
                 json(mappings),
                 "",
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                Acknowledge.INDEXED);
     }
 
     static IndexPlan adopting(String index, String existing) {
         return new IndexPlan(
-                "adopt", "people", Duration.ZERO, index, index, "search", existing, null, null, "", WhenDown.SUSPEND);
+                "adopt",
+                "people",
+                Duration.ZERO,
+                index,
+                index,
+                "search",
+                existing,
+                null,
+                null,
+                "",
+                WhenDown.SUSPEND,
+                Acknowledge.INDEXED);
     }
 
     static IndexLayout layout(String index, long id) {

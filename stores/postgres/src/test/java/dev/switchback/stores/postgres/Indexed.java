@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -78,7 +79,8 @@ final class Indexed {
                 "{}",
                 "{}",
                 document,
-                WhenDown.SUSPEND);
+                WhenDown.SUSPEND,
+                Acknowledge.INDEXED);
     }
 
     /** Leaves the feed's schema as an earlier release had it. */
