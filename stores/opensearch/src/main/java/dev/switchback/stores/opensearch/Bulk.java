@@ -139,7 +139,20 @@ final class Bulk {
             return;
         }
         String path = Call.path(alias, "/_bulk" + OPTIONS + "&filter_path=items.*.status,items.*.error");
-        JsonNode items = node.send(Call.lines(path, lines.toByteArray())).json().path("items");
+        Reply reply = node.send(Call.lines(path, lines.toByteArray()));
+        if (reply.status() != Fault.REQUEST_TOO_LARGE) {
+            judge(batch, reply.json().path("items"));
+        } else if (batch.size() == 1) {
+            failed(batch.getFirst(), reply.fault());
+        } else {
+            send(node, batch.subList(0, batch.size() / 2));
+            send(node, batch.subList(batch.size() / 2, batch.size()));
+        }
+        batch.clear();
+        lines.reset();
+    }
+
+    private void judge(List<Integer> batch, JsonNode items) {
         if (items.size() != batch.size()) {
             throw Reply.unreadable();
         }
@@ -150,8 +163,6 @@ final class Bulk {
                 failed(batch.get(i), new Fault(status, item.path("error")));
             }
         }
-        batch.clear();
-        lines.reset();
     }
 
     /** A line of a bulk cannot hold a line break. */

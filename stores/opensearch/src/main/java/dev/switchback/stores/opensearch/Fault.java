@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 /** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
 record Fault(int status, JsonNode error) {
     static final String INDEX_MISSING = "index_missing";
+    static final int REQUEST_TOO_LARGE = 413;
     static final String INCOMPLETE = "search_incomplete";
 
     private static final Pattern HELD_VERSION =
@@ -72,7 +73,14 @@ record Fault(int status, JsonNode error) {
     boolean isPassing() {
         // A new field had to wait too long for the cluster's manager to map it.
         boolean mappingIsLate = status == 500 && type().equals("mapper_exception");
-        return !isBlock() && (status == 429 || status == 503 || mappingIsLate);
+        return !isBlock() && !isTooHeavySearch() && (status == 429 || status == 503 || mappingIsLate);
+    }
+
+    /** Whether a search ran until a breaker stopped it. Another run would cost as much, and end alike. */
+    boolean isTooHeavySearch() {
+        return status == 429
+                && error.findValuesAsString("type").contains("circuit_breaking_exception")
+                && (type().equals("search_phase_execution_exception") || reason().startsWith("[request]"));
     }
 
     /** Whether a search got 500 for nothing but mistakes in its query, on every shard that failed. */
@@ -104,6 +112,9 @@ record Fault(int status, JsonNode error) {
         Matcher held = HELD_VERSION.matcher(reason);
         if (status == 409 && held.lookingAt()) {
             return Optional.of(new SearchStore.Refusal.Conflict(Long.parseLong(held.group(1))));
+        }
+        if (status == REQUEST_TOO_LARGE) {
+            return Optional.of(new SearchStore.Refusal.Rejected("the document is larger than the cluster's http.max_content_length"));
         }
         if (status != 400 || !REJECTIONS.contains(type()) || reason.startsWith("no write index")) {
             return Optional.empty();

@@ -8,11 +8,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The hits of one search, as they were at the last refresh, in the order in which they are stored. They have no sources, which could fill any page. */
 final class Scroll implements AutoCloseable {
-    private static final String KEEP = "?scroll=5m";
     private static final Duration PAGE_LIMIT = Duration.ofSeconds(30);
 
     private final Cluster cluster;
-    private final Call first;
+    private final String index;
+    private final String options;
+    private final ObjectNode search;
+    private int keptSeconds = 300;
     private String scrollId = "";
     private long total = -1;
     private long seen;
@@ -20,14 +22,9 @@ final class Scroll implements AutoCloseable {
     /** @param options further parameters, each after an ampersand */
     Scroll(Cluster cluster, String index, String options, ObjectNode search) {
         this.cluster = cluster;
-        this.first = Call.post(
-                Call.path(
-                        index,
-                        "/_search" + KEEP + "&allow_partial_search_results=false" + Searches.AS_STORED + options),
-                search.put("sort", "_doc")
-                        .put("version", true)
-                        .put("_source", false)
-                        .put("track_total_hits", true));
+        this.index = index;
+        this.options = "&allow_partial_search_results=false" + Searches.AS_STORED + options;
+        this.search = search.put("sort", "_doc").put("version", true).put("_source", false).put("track_total_hits", true);
     }
 
     /** Empty at the end. A page whose reply is lost cannot be had again, so the end is believed only if the count is right. */
@@ -35,15 +32,29 @@ final class Scroll implements AutoCloseable {
         if (seen == total) {
             return List.of();
         }
-        Call next = Call.post("/_search/scroll" + KEEP, handle()).onlyOnce();
+        Call next = Call.post("/_search/scroll" + keeping(), handle()).onlyOnce();
         List<Hit> hits = total < 0
-                ? cluster.onAny(node -> hitsOf(node.send(first.within(PAGE_LIMIT))))
+                ? cluster.onAny(node -> hitsOf(open(node)))
                 : hitsOf(cluster.send(next.within(PAGE_LIMIT)));
         seen += hits.size();
         if (hits.isEmpty() && seen != total) {
             throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
         }
         return hits;
+    }
+
+    private Reply open(Node node) {
+        while (true) {
+            Reply reply = node.send(Call.post(Call.path(index, "/_search" + keeping() + options), search).within(PAGE_LIMIT));
+            if (reply.isOk() || keptSeconds == 1 || !reply.text().contains("search.max_keep_alive")) {
+                return reply;
+            }
+            keptSeconds /= 2;
+        }
+    }
+
+    private String keeping() {
+        return "?scroll=" + keptSeconds + "s";
     }
 
     private List<Hit> hitsOf(Reply reply) {
