@@ -265,3 +265,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [After `verify`, `status` no longer named the sessions that held up a handoff](verify-hid-who-held-a-handoff.md) | fixed |
 |  | [A paused router's open transaction held up a handoff for ever](paused-router-held-a-handoff.md) | fixed |
 |  | [A commit that had lost its holder read as absent, and was then applied](orphaned-commit-read-as-absent.md) | fixed |
+|  | [A refusal by OpenSearch was taken for an outage](refusal-taken-for-outage.md) | fixed |

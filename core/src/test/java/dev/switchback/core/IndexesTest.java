@@ -55,7 +55,7 @@ class IndexesTest {
                 .extracting(MigrationStatus::phase, MigrationStatus::busy)
                 .containsExactly(Phase.CONTRACTED, false);
         assertThat(world.status(INDEX).phase()).isEqualTo(Phase.SERVING);
-        assertThat(world.status(INDEX).notes()).singleElement().asString().contains("plain SQL");
+        assertThat(world.status(INDEX).notes()).singleElement().asString().contains("has queued it");
         assertThat(world.rules.reply(start(FIRST)).changed()).isFalse();
     }
 

@@ -114,7 +114,8 @@ record Fault(int status, JsonNode error) {
             return Optional.of(new SearchStore.Refusal.Conflict(Long.parseLong(held.group(1))));
         }
         if (status == REQUEST_TOO_LARGE) {
-            return Optional.of(new SearchStore.Refusal.Rejected("the document is larger than the cluster's http.max_content_length"));
+            return Optional.of(new SearchStore.Refusal.Rejected(
+                    "the document is larger than the cluster's http.max_content_length"));
         }
         if (status != 400 || !REJECTIONS.contains(type()) || reason.startsWith("no write index")) {
             return Optional.empty();

@@ -24,7 +24,10 @@ final class Scroll implements AutoCloseable {
         this.cluster = cluster;
         this.index = index;
         this.options = "&allow_partial_search_results=false" + Searches.AS_STORED + options;
-        this.search = search.put("sort", "_doc").put("version", true).put("_source", false).put("track_total_hits", true);
+        this.search = search.put("sort", "_doc")
+                .put("version", true)
+                .put("_source", false)
+                .put("track_total_hits", true);
     }
 
     /** Empty at the end. A page whose reply is lost cannot be had again, so the end is believed only if the count is right. */
@@ -33,9 +36,8 @@ final class Scroll implements AutoCloseable {
             return List.of();
         }
         Call next = Call.post("/_search/scroll" + keeping(), handle()).onlyOnce();
-        List<Hit> hits = total < 0
-                ? cluster.onAny(node -> hitsOf(open(node)))
-                : hitsOf(cluster.send(next.within(PAGE_LIMIT)));
+        List<Hit> hits =
+                total < 0 ? cluster.onAny(node -> hitsOf(open(node))) : hitsOf(cluster.send(next.within(PAGE_LIMIT)));
         seen += hits.size();
         if (hits.isEmpty() && seen != total) {
             throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
@@ -45,7 +47,8 @@ final class Scroll implements AutoCloseable {
 
     private Reply open(Node node) {
         while (true) {
-            Reply reply = node.send(Call.post(Call.path(index, "/_search" + keeping() + options), search).within(PAGE_LIMIT));
+            Reply reply = node.send(Call.post(Call.path(index, "/_search" + keeping() + options), search)
+                    .within(PAGE_LIMIT));
             if (reply.isOk() || keptSeconds == 1 || !reply.text().contains("search.max_keep_alive")) {
                 return reply;
             }

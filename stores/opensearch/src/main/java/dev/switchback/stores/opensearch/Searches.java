@@ -124,7 +124,8 @@ final class Searches {
             String missing = fault.error().path("index").asString(layout.concreteIndex());
             return !missing.equals(layout.concreteIndex()) && !Primaries.isRunAlias(layout, missing);
         }
-        return fault.isTooHeavySearch() || (fault.status() == 400 && !fault.type().equals("index_closed_exception"));
+        return fault.isTooHeavySearch()
+                || (fault.status() == 400 && !fault.type().equals("index_closed_exception"));
     }
 
     /** In the shape of OpenSearch's own refusals, which its clients can read. */
