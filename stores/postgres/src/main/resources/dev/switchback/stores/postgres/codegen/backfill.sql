@@ -38,7 +38,7 @@ BEGIN
   IF ${isAdopted} THEN
     _records := ARRAY(SELECT ROW(${fields})::${code}.record FROM (${oldRecords}) t
                       WHERE (${keyOfT}) >= (${keyOfFirst}) AND (${keyOfT}) <= (${keyOfLast})
-                      ORDER BY ${keyOfT} LIMIT cardinality(_keys));
+                      ORDER BY ${keyOfT} LIMIT cardinality($1));
     IF ARRAY(SELECT ROW(${keyOfT})::${code}.key FROM unnest(_records) t) = _keys THEN
       RETURN _records;
     END IF;

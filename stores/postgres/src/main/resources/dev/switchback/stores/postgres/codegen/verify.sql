@@ -157,8 +157,10 @@ END $switchback$;
   -- Rows that come in the same order with the same bytes need no join. The first few tell whether that is worth trying.
   FOREACH _most IN ARRAY ARRAY[50, NULL] LOOP
     IF NOT record_image_eq(
-      ROW(ARRAY(SELECT ROW(t.*)::${rowType} FROM (SELECT ${columns} FROM (${wanted}) t) t LIMIT _most)),
-      ROW(ARRAY(SELECT ROW(t.*)::${rowType} FROM (SELECT ${columns} FROM (${held}) t) t LIMIT _most)))
+      ROW(ARRAY(SELECT r FROM (SELECT ROW(t.*)::${rowType}
+                               FROM (SELECT ${columns} FROM (${wanted}) t) t) w(r) LIMIT _most)),
+      ROW(ARRAY(SELECT r FROM (SELECT ROW(t.*)::${rowType}
+                               FROM (SELECT ${columns} FROM (${held}) t) t) h(r) LIMIT _most)))
     THEN
       RETURN QUERY SELECT d.key, d.kind FROM ${difference};
       EXIT;
