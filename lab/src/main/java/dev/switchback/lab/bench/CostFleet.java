@@ -94,8 +94,7 @@ final class CostFleet {
             case MOVE ->
                 start(rig.file(
                         "move.yaml",
-                        "migration: move\ndataset: employees\nreversible_for: 14d\ndirect_sql: allow\nto: {store: "
-                                + TARGET + "}\n"));
+                        "migration: move\ndataset: employees\nreversible_for: 14d\nto: {store: " + TARGET + "}\n"));
             case INDEX -> start(example("index-employees.yaml"));
         }
     }

@@ -23,9 +23,10 @@ public final class Job extends Steps {
 
     /** Like {@link #adopt(Rig)}, for a move of the table as it is. */
     public static Job adoptToMove(Rig rig, String store) {
-        String plan =
-                "migration: move-employees\ndataset: employees\nreversible_for: 14d\ndirect_sql: allow\nto: {store: "
-                        + store + "}\n";
+        // The last release allows direct SQL unasked, and knows no such key.
+        String directSql = rig.runsThisBuild() ? "direct_sql: allow\n" : "";
+        String plan = "migration: move-employees\ndataset: employees\nreversible_for: 14d\n" + directSql
+                + "to: {store: " + store + "}\n";
         return adopt(
                 rig, plan, Stores.movingTo(rig.fleet(), store, rig.employees().shape()));
     }

@@ -82,6 +82,10 @@ public final class Rig implements AutoCloseable {
         program = other;
     }
 
+    boolean runsThisBuild() {
+        return program.equals(Operator.Program.THIS_BUILD);
+    }
+
     Operator operator() {
         return new Operator(fleetFolder(), program);
     }

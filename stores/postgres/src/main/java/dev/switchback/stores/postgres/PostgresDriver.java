@@ -66,6 +66,7 @@ import dev.switchback.stores.postgres.plan.ReplicationCheck;
 import dev.switchback.stores.postgres.plan.Rereading;
 import dev.switchback.stores.postgres.plan.ReshapeOutline;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
+import dev.switchback.stores.postgres.plan.WalAdvice;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -160,7 +161,7 @@ public final class PostgresDriver implements StoreDriver {
                 outcome -> outcome.sample().records());
         replication.inOneStore(rehearsals.getFirst());
         ReshapeOutline outline = new ReshapeOutline(plan, rehearsals.getFirst());
-        return new Preview(
+        PlanPreview preview = new Preview(
                         plan,
                         rehearsals.stream().map(Rehearsal.Outcome::sample).toList(),
                         estimates.stream().mapToLong(Long::longValue).sum(),
@@ -174,6 +175,7 @@ public final class PostgresDriver implements StoreDriver {
                                 .toList(),
                         outline.notes(),
                         null);
+        return WalAdvice.addTo(preview, inspector, store);
     }
 
     @Override

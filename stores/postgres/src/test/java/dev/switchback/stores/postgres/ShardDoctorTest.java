@@ -3,7 +3,10 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.doctor.Finding;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
+import dev.switchback.stores.postgres.plan.WalAdvice;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
@@ -57,6 +60,19 @@ class ShardDoctorTest {
             assertThat(disk(database, needed - 1).level()).isEqualTo(Finding.Level.WARNING);
             assertThat(disk(database, needed + (1 << 20)).level()).isEqualTo(Finding.Level.OK);
             assertThat(disk(database, null).message()).contains("NOT checked");
+        }
+    }
+
+    @Test
+    void aCopyThatOutgrowsTheSpareWalFilesGetsAdvice() throws SQLException {
+        try (Database database = new Database("");
+                Server server = new Server(database.url());
+                Session session = server.brief()) {
+            assertThat(WalAdvice.forCopyOf(session, 1L << 20)).isEmpty();
+            assertThat(WalAdvice.forCopyOf(session, 1L << 40).orElseThrow()).contains("may keep only ", "to 1572864MB");
+
+            database.alterAsSuperuser("GRANT EXECUTE ON FUNCTION pg_ls_waldir TO PUBLIC");
+            assertThat(WalAdvice.forCopyOf(session, 1L << 40).orElseThrow()).contains("the server has ");
         }
     }
 

@@ -61,7 +61,7 @@ class StandInsTest {
 
     private List<String> keysAfter(String create) throws SQLException {
         rig.expand(SPLIT.creating(create)).copy().verify();
-        assertThat(rig.database.texts("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'rehearsal%'"))
+        assertThat(rig.database.texts("SELECT relname FROM pg_class WHERE relname LIKE 'stand_in%'"))
                 .isEmpty();
         return rig.database.texts("SELECT concat_ws(' ', conrelid::regclass, confrelid::regclass, confdeltype)"
                 + " FROM pg_constraint WHERE contype = 'f' AND convalidated AND conname <> 'cascade_stop' ORDER BY 1");

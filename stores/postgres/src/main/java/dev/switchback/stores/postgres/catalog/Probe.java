@@ -78,7 +78,7 @@ public record Probe(Session session, Names names, String what, String query) {
     }
 
     public List<Column> columns() {
-        return throughView(view -> Table.require(session, view).columns());
+        return throughView(view -> Table.columnsOf(session, view));
     }
 
     public List<Use> uses() {

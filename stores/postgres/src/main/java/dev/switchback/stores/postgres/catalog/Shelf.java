@@ -149,6 +149,13 @@ public final class Shelf {
     /** All that a dataset has on a shard. */
     public static String dropSchemasOf(Names names) {
         return "\n" + names.scope().render("codegen/gate#gather")
-                + dropSchemas(names.gate(), names.code(), names.sql(), names.move(), names.feed(), names.state());
+                + dropSchemas(
+                        names.gate(),
+                        names.code(),
+                        names.spentCode(),
+                        names.sql(),
+                        names.move(),
+                        names.feed(),
+                        names.state());
     }
 }

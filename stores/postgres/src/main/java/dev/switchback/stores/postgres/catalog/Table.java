@@ -130,13 +130,21 @@ public record Table(
 
     /** Those that exist, in the order of their names' bytes. */
     public static List<Table> findAll(Session session, Collection<String> names) {
-        String query = new Scope()
-                .with("hidesRows", HIDES_ROWS)
-                .with("neverNull", NEVER_NULL)
-                .render("catalog/catalog#table");
+        String query = withColumns().with("hidesRows", HIDES_ROWS).render("catalog/catalog#table");
         return session.texts(query, (Object) names.toArray(String[]::new)).stream()
                 .map(json -> Json.read(json, Table.class))
                 .toList();
+    }
+
+    /** Far cheaper than the whole table, of a relation that is known to be there. */
+    static List<Column> columnsOf(Session session, String name) {
+        String query = withColumns().render("catalog/catalog#only_columns");
+        return List.of(Json.read(session.texts(query, name).getFirst(), Column[].class));
+    }
+
+    private static Scope withColumns() {
+        Scope scope = new Scope().with("neverNull", NEVER_NULL);
+        return scope.with("columns", scope.render("catalog/catalog#columns"));
     }
 
     public static Table require(Session session, String name) {

@@ -24,6 +24,7 @@ public record Generator(Blueprint blueprint) {
         Keys keys = blueprint.keys();
         Names names = keys.names();
         SearchPath.guard(session);
+        new SpentCode(names).drop(session);
         StoredSchema.ofShard(names).upgrade(session, keys.scope());
         if (blueprint.move() != null) {
             StoredSchema.ofMove(names).upgrade(session, keys.scope());
@@ -37,6 +38,7 @@ public record Generator(Blueprint blueprint) {
         session.execute(
                 "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
         new Neighbours(session, names).afterCreatingFunctions(blueprint.old().tableNames());
+        new LeastEpoch(blueprint).planActivation(session);
     }
 
     private String functions(RecordCode records, Asked asked) {

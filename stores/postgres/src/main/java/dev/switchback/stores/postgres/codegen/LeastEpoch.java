@@ -42,7 +42,8 @@ public record LeastEpoch(Blueprint blueprint) {
                 .with("tables", Sql.textArray(blueprint.isOfAGroup() ? List.of() : blueprint.tableNames()))
                 .with("hasOneLayout", blueprint.next() == null)
                 .with("formsHome", base.render("codegen/forms#home"));
-        return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions");
+        return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions") + "\n"
+                + activation();
     }
 
     /** An expression. */
@@ -56,6 +57,17 @@ public record LeastEpoch(Blueprint blueprint) {
 
     /** For the step that puts the functions in place. */
     String onActivation() {
+        return blueprint.keys().names().scope().fill("SELECT ${code}.take_effect();");
+    }
+
+    /** Has the session plan those statements before any writer waits for them. A rehearsal never runs them. */
+    void planActivation(Session session) {
+        if (blueprint.generation() > 1) {
+            session.execute("SAVEPOINT planning;" + onActivation() + "ROLLBACK TO planning; RELEASE planning");
+        }
+    }
+
+    private String activation() {
         Layout next = blueprint.next();
         Move move = blueprint.move();
         Scope scope = blueprint

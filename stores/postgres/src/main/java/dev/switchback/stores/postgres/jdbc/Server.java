@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -37,13 +38,17 @@ public final class Server implements AutoCloseable {
     private static final String DEFAULT_PORT = "5432";
     private static final String LARGEST_REPLY = "15percent";
     private static final int FOREGROUND_CONNECTIONS = 12;
+    private static final int READING_CONNECTIONS = 2;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
     private static final int PING_CONNECTIONS = 1;
     private static final int ROUTINE_WORK_AT_ONCE = 3;
     private static final Duration LONGEST_ROUTINE_TURN = Duration.ofSeconds(1);
-    public static final int MOST_CONNECTIONS =
-            FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS + PING_CONNECTIONS;
+    public static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS
+            + READING_CONNECTIONS
+            + BACKGROUND_CONNECTIONS
+            + COURIER_CONNECTIONS
+            + PING_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
 
     /** A pool logs in once at a time, which on a busy machine is slow. A look that gave up would call the server unreachable. */
@@ -54,6 +59,8 @@ public final class Server implements AutoCloseable {
     // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
     // the copy's.
     private final Pool foreground;
+    private final Pool readers;
+    private final Semaphore freeReaders;
     private final Pool courier;
     private final Pool background;
     private final Pings pings;
@@ -93,6 +100,8 @@ public final class Server implements AutoCloseable {
         sslModeChosen = new AtomicBoolean();
         byDataset = new ConcurrentHashMap<>();
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
+        readers = pool(url, READING_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
+        freeReaders = new Semaphore(READING_CONNECTIONS);
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
@@ -107,6 +116,8 @@ public final class Server implements AutoCloseable {
         this.place = place;
         byPlace = whole.byPlace;
         foreground = whole.foreground;
+        readers = whole.readers;
+        freeReaders = whole.freeReaders;
         courier = whole.courier;
         background = whole.background;
         pings = whole.pings;
@@ -145,9 +156,12 @@ public final class Server implements AutoCloseable {
 
     /** For reading these records, which a commit that the standbys lack holds up only if it wrote one of them. */
     public Session reading(List<Operation> gets) {
-        return gets.stream().map(Operation::key).anyMatch(standbys::doubts)
-                ? foreground()
-                : borrowUnconfirmed(foreground);
+        return gets.stream().map(Operation::key).anyMatch(standbys::doubts) ? foreground() : reader();
+    }
+
+    /** After a step, each session that writes plans for tens of milliseconds. So reads do not add to their number. */
+    private Session reader() {
+        return freeReaders.tryAcquire() ? connect(readers, freeReaders::release) : borrowUnconfirmed(foreground);
     }
 
     /** For carrying a move's writes to the other store. */
@@ -240,10 +254,14 @@ public final class Server implements AutoCloseable {
         if (!pool.takeTurn(dataset, WAIT_FOR_A_TURN)) {
             throw unreachable(new SQLException("all of the dataset's connections to the server are busy"));
         }
+        return connect(pool, () -> pool.endTurn(dataset));
+    }
+
+    private Session connect(Pool pool, Runnable giveBack) {
         try {
-            return connect(pool).afterClose(() -> pool.endTurn(dataset));
+            return connect(pool).afterClose(giveBack);
         } catch (RuntimeException e) {
-            pool.endTurn(dataset);
+            giveBack.run();
             throw e;
         }
     }
@@ -449,6 +467,7 @@ public final class Server implements AutoCloseable {
         silentSessions.close();
         lostCalls.close();
         foreground.close();
+        readers.close();
         courier.close();
         background.close();
         pings.close();

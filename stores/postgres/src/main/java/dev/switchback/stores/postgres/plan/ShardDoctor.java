@@ -62,6 +62,7 @@ public record ShardDoctor(String shard, String url) {
                 Server.MOST_CONNECTIONS,
                 found.toArray(String[]::new),
                 Objects.requireNonNullElse(freeDiskBytes, -1L)));
+        WalAdvice.forCopyOf(session, found).ifPresent(advice -> findings.add(Finding.ok(shard, "wal_files", advice)));
         Neighbours.subscribersAtRisk(session, List.of(), List.of())
                 .forEach(each -> findings.add(Finding.failure(shard, "publication", each.message(), each.next())));
         SearchPath.exposures(session, found)

@@ -25,6 +25,7 @@ import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.Spellings;
+import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.codegen.UnnotedWrites;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -244,7 +245,7 @@ public final class Installer {
             if (site.beginFrom(installed, session, "REPEATABLE READ")) {
                 Plan plan = migration.plan();
                 LayoutId id = migration.layout().id();
-                Expansion expansion = StandIns.expand(session, dataset.layout(), plan, id)
+                Expansion expansion = StandIns.expand(session, site.names(), dataset.layout(), plan, id)
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
                 new Neighbours(session, site.names()).afterCreatingLayout(expansion.objects());
                 session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
@@ -280,6 +281,7 @@ public final class Installer {
             code.prepare(session, blueprint);
             session.execute(scope.with("layout", expansion.layout())
                     .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
+            SpentCode spent = new SpentCode(site.names());
             site.commitSwap(
                     session,
                     blueprint.tableNames(),
@@ -287,10 +289,11 @@ public final class Installer {
                     attempt,
                     (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
                             + code.activate(blueprint)
-                            + code.dropOld()
+                            + spent.setAside(session)
                             + code.seal()
                             + fences()
                             + finish());
+            spent.empty(session);
         });
     }
 

@@ -5,12 +5,12 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Shadows;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.HashMap;
@@ -24,12 +24,16 @@ import java.util.Optional;
  */
 final class StandIns {
     private final Session session;
-    private final String schema = Shadows.freshSchema();
+
+    /** One that is there already, because every session plans everything anew once a schema has come or gone. */
+    private final String schema;
+
     private final List<String> tables;
     private final Map<String, String> originals = new HashMap<>();
 
-    private StandIns(Session session, Layout old, Plan plan) {
+    private StandIns(Session session, Names names, Layout old, Plan plan) {
         this.session = session;
+        this.schema = names.state();
         this.tables = old.tables().stream()
                 .filter(spec -> !plan.replaces(spec))
                 .map(spec -> Table.require(session, spec.name()).name())
@@ -37,14 +41,14 @@ final class StandIns {
     }
 
     /** Does nothing, and is empty, if the SQL needs the real tables after all or has a fault. The locked way then tells. */
-    static Optional<Expansion> expand(Session session, Layout old, Plan plan, LayoutId layout) {
+    static Optional<Expansion> expand(Session session, Names names, Layout old, Plan plan, LayoutId layout) {
         String create = plan.create();
         if (create == null || plan.addToOld() != null) {
             return Optional.empty();
         }
         session.execute("SAVEPOINT stand_ins");
         try {
-            return Optional.of(new StandIns(session, old, plan).run(old, plan, create, layout));
+            return Optional.of(new StandIns(session, names, old, plan).run(old, plan, create, layout));
         } catch (StoreException | ProblemException notThisWay) {
             session.execute("ROLLBACK TO stand_ins; RELEASE stand_ins");
             return Optional.empty();
@@ -52,13 +56,13 @@ final class StandIns {
     }
 
     private Expansion run(Layout old, Plan plan, String create, LayoutId layout) {
-        Scope scope = new Scope().with("schema", schema).with("tables", Sql.textArray(tables));
-        session.execute(scope.render("shard/stand_ins#begin"));
+        Scope scope = new Scope().with("tables", Sql.textArray(tables));
+        session.execute("SET LOCAL lock_timeout = '25ms'");
         String sql =
                 SqlText.withParents(create, this::standInFor) + "\n;" + scope.render("shard/stand_ins#require_no_lock");
         Expansion made = Expansion.run(session, old, plan.creating(sql), layout, "");
-        session.execute(Sql.lines(originals.keySet(), standIn -> "DROP TABLE " + standIn + ";")
-                + scope.render("shard/stand_ins#end"));
+        // Without CASCADE: a foreign key that was not set aside needs the real table.
+        session.execute(Sql.lines(originals.keySet(), standIn -> "DROP TABLE " + standIn + ";") + "RELEASE stand_ins;");
         return made.holdingBack(made.heldBack().stream().map(this::onOriginal).toList());
     }
 
@@ -68,9 +72,10 @@ final class StandIns {
         if (!tables.contains(table)) {
             return written;
         }
-        String standIn = schema + ".t" + tables.indexOf(table);
-        if (originals.put(standIn, table) == null) {
+        String standIn = schema + ".stand_in_" + tables.indexOf(table);
+        if (!originals.containsValue(table)) {
             session.execute("CREATE TABLE " + standIn + " (LIKE " + table + " INCLUDING INDEXES)");
+            originals.put(session.texts("SELECT ?::regclass::text", standIn).getFirst(), table);
         }
         return standIn;
     }

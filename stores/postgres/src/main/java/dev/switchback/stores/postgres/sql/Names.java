@@ -30,6 +30,11 @@ public record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbackold_" + dataset);
     }
 
+    /** Where they are from then until they are dropped. */
+    public String spentCode() {
+        return Sql.identifier("switchbackex_" + dataset);
+    }
+
     /** The schema of a move's tables. */
     public String move() {
         return Sql.identifier("switchbackmv_" + dataset);

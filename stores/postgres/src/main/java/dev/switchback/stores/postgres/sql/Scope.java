@@ -1,35 +1,26 @@
 package dev.switchback.stores.postgres.sql;
 
 import dev.switchback.protocol.ProblemException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values for the placeholders of the .sql resources. A template is a whole file, {@code schema/shard_1}, or the part after a
  * {@code -- name:} line, {@code codegen/layout#load}. Values are not searched for further placeholders.
  */
 public final class Scope {
-    private static final String RESOURCES = "/dev/switchback/stores/postgres/";
     private static final String FUNCTION_QUOTE = "$switchback$";
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
-    private static final Map<String, String> TEMPLATES = new ConcurrentHashMap<>();
 
-    private final Map<String, String> values;
+    /** A chain, because far more values are given than are ever asked for. */
+    private record Value(String name, String text, @Nullable Value earlier) {}
+
+    private final @Nullable Value latest;
 
     public Scope() {
-        this(Map.of());
+        this(null);
     }
 
-    private Scope(Map<String, String> values) {
-        this.values = values;
+    private Scope(@Nullable Value latest) {
+        this.latest = latest;
     }
 
     public Scope with(String name, Object value) {
@@ -38,42 +29,24 @@ public final class Scope {
             throw ProblemException.refused(
                     "reserved_text", "the text " + FUNCTION_QUOTE + " is reserved", "use another quote");
         }
-        Map<String, String> more = new HashMap<>(values);
-        more.put(name, text);
-        return new Scope(more);
+        return new Scope(new Value(name, text, latest));
     }
 
     public String render(String template) {
-        return fill(TEMPLATES.computeIfAbsent(template, Scope::load));
+        return Template.named(template).fill(this::get);
     }
 
     /** For a statement too short to deserve a template. The text is ours; users' text goes in through {@link #with}. */
     public String fill(String text) {
-        return PLACEHOLDER.matcher(text).replaceAll(match -> Matcher.quoteReplacement(get(match.group(1))));
+        return Template.of(text).fill(this::get);
     }
 
     public String get(String name) {
-        return Objects.requireNonNull(values.get(name), name);
-    }
-
-    private static String load(String template) {
-        int hash = template.indexOf('#');
-        String file = (hash < 0 ? template : template.substring(0, hash)) + ".sql";
-        try (InputStream in = Objects.requireNonNull(Scope.class.getResourceAsStream(RESOURCES + file), file)) {
-            String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
-            if (hash < 0) {
-                return text;
+        for (Value value = latest; value != null; value = value.earlier()) {
+            if (value.name().equals(name)) {
+                return value.text();
             }
-            Matcher part = Pattern.compile(
-                            "^-- name: " + template.substring(hash + 1) + "\\R(.*?)\\s*(?=^-- name: |\\z)",
-                            Pattern.MULTILINE | Pattern.DOTALL)
-                    .matcher(text);
-            if (!part.find()) {
-                throw new IllegalArgumentException(template);
-            }
-            return part.group(1);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        throw new IllegalArgumentException("no value for the placeholder " + name);
     }
 }

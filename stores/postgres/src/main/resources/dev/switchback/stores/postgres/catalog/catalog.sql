@@ -1,5 +1,34 @@
 -- What Switchback asks of the system catalogs.
 
+-- name: columns
+-- Of the relation c.
+SELECT coalesce(json_agg(json_build_object(
+  'name', a.attname,
+  -- A type keeps its schema's name if that is on the search path only for its operators, as keys.sql has it.
+  'type', concat((SELECT t.typnamespace::regnamespace || '.' WHERE t.typnamespace::text = ANY (for_operators) AND pg_type_is_visible(t.oid)),
+                 format_type(a.atttypid, a.atttypmod)),
+  'base_type', (WITH RECURSIVE under(id, base) AS (SELECT t.oid, t.typbasetype UNION ALL SELECT oid, typbasetype FROM under JOIN pg_type ON oid = base)
+                SELECT concat(CASE WHEN typnamespace::text = ANY (for_operators) AND pg_type_is_visible(id) THEN typnamespace::regnamespace || '.' END, format_type(id, -1))
+                FROM under JOIN pg_type ON oid = id WHERE base = 0),
+  'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation AND collname <> 'default'),
+  'deterministic', NOT EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
+  'not_null', ${neverNull},
+  'generated', a.attgenerated <> '',
+  'always_identity', a.attidentity = 'a',
+  'owns_sequence', s.name IS NOT NULL,
+  'default_value', CASE WHEN a.attidentity <> '' THEN format('nextval(%L)', s.name)
+                        WHEN a.attgenerated = '' THEN coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0)) END
+  ) ORDER BY a.attnum), '[]')
+FROM pg_attribute a
+JOIN pg_type t ON t.oid = a.atttypid
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum,
+string_to_array(current_setting('switchback.operator_schemas', true), ' ') for_operators,
+LATERAL (SELECT pg_get_serial_sequence(c.oid::regclass::text, a.attname) AS name) s
+WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+
+-- name: only_columns
+SELECT (${columns}) FROM (SELECT ?::regclass::oid AS oid) c
+
 -- name: table
 SELECT json_build_object(
   'name', format('%I.%I', n.nspname, c.relname),
@@ -31,30 +60,7 @@ SELECT json_build_object(
   'partition_columns', ARRAY(
     SELECT DISTINCT a.attname FROM pg_depend d JOIN pg_attribute a ON (a.attrelid, a.attnum) = (d.objid, d.objsubid)
     WHERE c.relkind = 'p' AND d.classid = 'pg_class'::regclass AND d.objid = ANY (tree.members || c.oid) AND d.refobjid = d.objid AND d.deptype = 'i'),
-  'columns', (
-    SELECT coalesce(json_agg(json_build_object(
-      'name', a.attname,
-      -- A type keeps its schema's name if that is on the search path only for its operators, as keys.sql has it.
-      'type', concat((SELECT t.typnamespace::regnamespace || '.' WHERE t.typnamespace::text = ANY (for_operators) AND pg_type_is_visible(t.oid)),
-                     format_type(a.atttypid, a.atttypmod)),
-      'base_type', (WITH RECURSIVE under(id, base) AS (SELECT t.oid, t.typbasetype UNION ALL SELECT oid, typbasetype FROM under JOIN pg_type ON oid = base)
-                    SELECT concat(CASE WHEN typnamespace::text = ANY (for_operators) AND pg_type_is_visible(id) THEN typnamespace::regnamespace || '.' END, format_type(id, -1))
-                    FROM under JOIN pg_type ON oid = id WHERE base = 0),
-      'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation AND collname <> 'default'),
-      'deterministic', NOT EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
-      'not_null', ${neverNull},
-      'generated', a.attgenerated <> '',
-      'always_identity', a.attidentity = 'a',
-      'owns_sequence', s.name IS NOT NULL,
-      'default_value', CASE WHEN a.attidentity <> '' THEN format('nextval(%L)', s.name)
-                            WHEN a.attgenerated = '' THEN coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0)) END
-      ) ORDER BY a.attnum), '[]')
-    FROM pg_attribute a
-    JOIN pg_type t ON t.oid = a.atttypid
-    LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum,
-    string_to_array(current_setting('switchback.operator_schemas', true), ' ') for_operators,
-    LATERAL (SELECT pg_get_serial_sequence(c.oid::regclass::text, a.attname) AS name) s
-    WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
+  'columns', (${columns}),
   'indexes', (
     SELECT coalesce(json_agg(json_build_object('columns', k.names, 'key', i.indisunique AND k.not_null AND k.width = i.indnkeyatts,
                                                'primary', i.indisprimary)

@@ -69,10 +69,12 @@ END $switchback$;
 -- Whether a record that has the same version as before also reads the same.
 CREATE FUNCTION ${code}.tags_stand() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
+  -- Asked apart, because the view's plan is dear to make and to start, even where none of it runs.
+  IF NOT EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed' OR id <> 0) THEN
+    RETURN true;
+  END IF;
   RETURN CASE WHEN EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed') THEN false
-              WHEN EXISTS (SELECT FROM ${state}.forms WHERE id <> 0)
-                THEN NOT EXISTS (SELECT FROM ${code}.altered_forms WHERE changes_records)
-              ELSE true END;
+              ELSE NOT EXISTS (SELECT FROM ${code}.altered_forms WHERE changes_records) END;
 END $switchback$;
 
 -- name: owed

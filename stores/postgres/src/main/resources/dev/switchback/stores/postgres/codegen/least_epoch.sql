@@ -97,13 +97,17 @@ EXISTS (SELECT FROM ${views}.altered_columns WHERE has_new_values) OR EXISTS (SE
 
 -- name: with_one_layout
 -- A migration notes no columns. Its end may bring other fields, and has had an epoch of its own.
-DELETE FROM ${state}.forms WHERE kind IN ('field names', 'field types') AND NOT EXISTS (SELECT FROM ${state}.columns);
-SELECT ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
+CREATE FUNCTION ${code}.take_effect() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  DELETE FROM ${state}.forms WHERE kind IN ('field names', 'field types') AND NOT EXISTS (SELECT FROM ${state}.columns);
+  PERFORM ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
+END $switchback$;
 
 -- name: with_two_layouts
 -- The new layout's epoch is as fresh as a readmit's. Both stores of a move must show the same versions, so each takes the design's,
 -- or an amendment's.
-DO $switchback$ BEGIN
+CREATE FUNCTION ${code}.take_effect() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
   IF EXISTS (SELECT FROM ${state}.columns) THEN
     -- The migration begins. By the views, since the earlier functions' text now names the new ones.
     IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN

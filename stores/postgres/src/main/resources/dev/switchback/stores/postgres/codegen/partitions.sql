@@ -56,6 +56,11 @@ DO $switchback$
 DECLARE
   _statement text;
 BEGIN
+  -- Writers wait for this, and the query below takes milliseconds to plan.
+  IF NOT EXISTS (SELECT FROM unnest(${tables}) name WHERE pg_partition_root(to_regclass(name)) IS NOT NULL)
+     AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgargs = 'partition\000' OR tgname = 'switchback_row') THEN
+    RETURN;
+  END IF;
   FOREACH _statement IN ARRAY ARRAY(SELECT statement FROM (${repairs}) r ORDER BY turn) LOOP
     EXECUTE _statement;
   END LOOP;

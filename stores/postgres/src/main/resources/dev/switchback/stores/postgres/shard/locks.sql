@@ -7,7 +7,7 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 
 -- name: own_calls
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
-SELECT pg_advisory_xact_lock(${structureLock});
+PERFORM pg_advisory_xact_lock(${structureLock});
 
 -- name: sequences
 -- LOCK takes no sequence, and this changes nothing. They share one wait, or a transaction that waits for an earlier one and holds a
@@ -40,7 +40,6 @@ set_config('lock_timeout', greatest(1, ceil(1000 * extract(epoch FROM least(
 -- So once we hold a table, each wait must end before a session that waits for us, and is in our way, has waited that long.
 -- lock_timeout alone would not do, since it begins again for each table and each partition.
 SET LOCAL lock_timeout = ${waitMillis};
-${ownCalls}
 DO $switchback$
 DECLARE
   _safe interval := current_setting('deadlock_timeout')::interval * 0.8;
@@ -49,13 +48,19 @@ DECLARE
     SELECT m.id FROM unnest(${names}::regclass[]) WITH ORDINALITY t(id, n),
       LATERAL (SELECT t.id, 0 UNION SELECT relid, level FROM pg_partition_tree(t.id)) m(id, level) JOIN pg_class c ON c.oid = m.id
     WHERE relkind IN ('r', 'p') AND has_table_privilege(m.id, 'UPDATE') ORDER BY n, level, m.id);
-  _began timestamptz := clock_timestamp();
+  _began timestamptz;
   -- Nobody who held one of the tables yet to be locked was then waiting for us.
-  _clear timestamptz := _began;
+  _clear timestamptz;
   _holding boolean := ${holding};
   _left interval;
-  _checks timestamptz[] := CASE WHEN _holding OR cardinality(_tables) > 1 THEN ${checksOfWaiters} END;
+  _checks timestamptz[];
 BEGIN
+  ${ownCalls}
+  _began := clock_timestamp();
+  _clear := _began;
+  IF _holding OR cardinality(_tables) > 1 THEN
+    _checks := ${checksOfWaiters};
+  END IF;
   IF _holding THEN
     PERFORM ${wait};
     EXECUTE ${first};

@@ -1,9 +1,5 @@
 -- Around a plan's SQL, while its foreign keys refer to empty copies of the old tables.
 
--- name: begin
-SET LOCAL lock_timeout = '25ms';
-CREATE SCHEMA ${schema};
-
 -- name: require_no_lock
 -- A foreign key that the text did not show has locked a real table. Setting it aside could deadlock with a writer.
 DO $switchback$ BEGIN
@@ -11,8 +7,3 @@ DO $switchback$ BEGIN
     RAISE 'the plan locks an old table';
   END IF;
 END $switchback$;
-
--- name: end
--- Without CASCADE: a foreign key that was not set aside needs the real table.
-DROP SCHEMA ${schema};
-RELEASE stand_ins;
