@@ -53,7 +53,9 @@ final class Moves {
     /** The store that the plan moves to, or null if it stays in the dataset's own. */
     static @Nullable StoreSpec target(State state, Dataset dataset, Plan plan) {
         if (plan.store().equals(dataset.store().name())) {
-            Groups.requirePlainMove(plan, null);
+            if (dataset.layout().holdsAGroup()) {
+                Groups.requirePlainMove(plan, null);
+            }
             if (plan.placement() != null || plan.detachAfter() != null || plan.whenDown() == WhenDown.WAIT) {
                 throw ProblemException.refused(
                         "not_a_move",
@@ -73,7 +75,9 @@ final class Moves {
                     "there is no store named " + plan.store(),
                     "define it in the plan, or run: switchback store " + plan.store() + " URL...");
         }
-        Groups.requirePlainMove(plan, target);
+        if (dataset.layout().holdsAGroup()) {
+            Groups.requirePlainMove(plan, target);
+        }
         Stores.refuseSharedShards(dataset.store(), target);
         Datasets.refuseTakenTables(
                 state,
