@@ -77,6 +77,34 @@ class PreparingTest {
     }
 
     @Test
+    void aLoneRoutedWriteIsPreparedOnlyIfAFunctionWritesAnotherTable() throws SQLException {
+        try (MoveRig rig = adopted().start().fill().cutOver()) {
+            Database next = rig.next.getFirst();
+            rig.stopAgent();
+            next.alter("""
+                    CREATE TABLE letters (body text);
+                    CREATE FUNCTION posted() RETURNS boolean LANGUAGE sql AS 'INSERT INTO letters DEFAULT VALUES RETURNING true';
+                    ALTER TABLE notes ADD CHECK (CASE WHEN body LIKE 'post%' THEN posted() END)""");
+
+            for (Operation.Kind kind : List.of(Operation.Kind.PUT, Operation.Kind.PATCH)) {
+                for (String body : List.of("keep", "post")) {
+                    rig.holding(held -> {
+                                assertThat(texts(next, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"))
+                                        .hasSize(body.equals("post") ? 1 : 0);
+                                rig.side(true).decisions().land(held.sealed());
+                                held.commit();
+                            })
+                            .write(
+                                    List.of(rig.operation(kind, List.of("1"), "{\"body\": \"" + body + "\"}")),
+                                    Duration.ofSeconds(20));
+                }
+            }
+
+            assertThat(next.texts("TABLE letters")).hasSize(2);
+        }
+    }
+
+    @Test
     void behindAPoolerAPreparedWriteKeepsItsServerSession() throws Throwable {
         Hosting.POOLED.run(() -> {
             try (MoveRig rig = adopted().start().fill().cutOver()) {

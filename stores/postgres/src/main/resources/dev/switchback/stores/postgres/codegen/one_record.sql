@@ -57,6 +57,7 @@ DECLARE
   _shared_only ${code}.key[];
   _bypassed boolean;
   _bypass text;
+  _commands cid;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, ${writesOneRow}, ${wasBypassed}
@@ -94,7 +95,7 @@ ${updateRow}
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = ${mirror}
 ${keepSpelling}
   WHERE _answer.counter IS NULL OR greatest(v.counter, ${floor}) = _answer.counter
-  RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
+  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;

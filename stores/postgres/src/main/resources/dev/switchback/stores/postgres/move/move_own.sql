@@ -152,7 +152,12 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         END IF;
       ELSIF current_setting(${held}, true) <> ''
         AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
-        _ignored := concat(set_config(${lone}, k::text, true), set_config(${writtenLink}, _link::text, true));
+        -- The version's cmin counts the statements that wrote or locked before it, in any function too. Ours are the
+        -- UPDATE, and the lock that all but a bare PUT take first.
+        _apart := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
+          = CASE WHEN _kind = 'PUT' AND coalesce(_if_match, _if_none_match) IS NULL THEN '1' ELSE '2' END;
+        _ignored := concat(set_config(${lone}, k::text, true), set_config(${writtenLink}, _link::text, true),
+                           set_config(${onlyItsRow}, concat(_apart), true));
       ELSE
         _ignored := ${code}.post(ARRAY[k], true);
       END IF;

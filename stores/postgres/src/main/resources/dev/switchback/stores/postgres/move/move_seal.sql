@@ -121,10 +121,11 @@ END $switchback$;
 
 -- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its
 -- very end.
-CREATE FUNCTION ${code}.must_prepare() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.must_prepare(_only_its_row boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
+                     WHEN _only_its_row THEN NULL
                      WHEN ${code}.has_written_own_tables() THEN 'also writes other tables' END;
 BEGIN
   IF _what IS NULL THEN
@@ -178,7 +179,7 @@ BEGIN
     RETURN;
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
-  _prepares := ${code}.must_prepare();
+  _prepares := ${code}.must_prepare(_lone <> '' AND current_setting(${onlyItsRow}, true) = 't');
   _packed := ${code}.pack(seal.link, _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
