@@ -89,7 +89,10 @@ class PreparingTest {
             for (Operation.Kind kind : List.of(Operation.Kind.PUT, Operation.Kind.PATCH)) {
                 for (String body : List.of("keep", "post")) {
                     rig.holding(held -> {
-                                assertThat(texts(next, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"))
+                                assertThat(
+                                                texts(
+                                                        next,
+                                                        "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"))
                                         .hasSize(body.equals("post") ? 1 : 0);
                                 rig.side(true).decisions().land(held.sealed());
                                 held.commit();

@@ -58,12 +58,28 @@ class UntouchedValuesTest {
                 CREATE TABLE part_1 PARTITION OF scans FOR VALUES IN (1); CREATE TABLE part_2 PARTITION OF scans FOR VALUES IN (2);
                 INSERT INTO scans VALUES (1, 0), (2, 0);
                 CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-                  SELECT string_agg(relname, ' ') INTO NEW.locked FROM pg_locks JOIN pg_class c ON c.oid = relation
-                  WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relname LIKE 'part__';
+                  SELECT string_agg(DISTINCT relname::text, ' ') INTO NEW.locked FROM pg_locks JOIN pg_class c ON c.oid = relation
+                  WHERE pid = pg_backend_pid() AND mode LIKE 'Row%' AND relname LIKE 'part__';
                   RETURN NEW;
                 END $$;
                 CREATE TRIGGER tell BEFORE UPDATE ON scans FOR EACH ROW EXECUTE FUNCTION tell()""", Json.MAPPER.readTree(TABLES)).adopt()) {
             assertThat(rig.patch("2", "{\"views\": 1}").record()).contains("\"locked\":\"part_2\"");
+        }
+    }
+
+    @Test
+    void aWriteWithNoConditionDoesNotAskWhetherTagsStand() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree(TABLES)).adopt()) {
+            rig.database.alter(
+                    rig.site()
+                            .names()
+                            .scope()
+                            .fill(
+                                    "CREATE OR REPLACE FUNCTION ${code}.tags_stand() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END'"));
+
+            Rig.served(rig.batch(
+                    rig.operation(Kind.PATCH, List.of("1"), "{\"views\": 2}"),
+                    rig.operation(Kind.DELETE, List.of("2"), null)));
         }
     }
 

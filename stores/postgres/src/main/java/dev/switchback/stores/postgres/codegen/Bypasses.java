@@ -65,7 +65,7 @@ public record Bypasses(Blueprint blueprint) {
         String ofPartitions = partitioned.isEmpty()
                 ? ""
                 : " "
-                        + scope.with("scans", blueprint.pins().scans(partitioned))
+                        + scope.with("scans", Sql.join(" UNION ALL ", partitioned, blueprint.pins()::scanOfPartitions))
                                 .render("codegen/bypasses#or_scans_of_partitions");
         return scope.with(
                 "wasBypassed",

@@ -16,7 +16,8 @@ public final class CommitCode {
     public static Scope addTo(Scope scope, Names names) {
         return scope.with("held", names.setting("held"))
                 .with("heldLink", names.setting("held_link"))
-                .with("lone", names.setting("lone")).with("onlyItsRow", names.setting("only_its_row"))
+                .with("lone", names.setting("lone"))
+                .with("onlyItsRow", names.setting("only_its_row"))
                 .with("sealedIn", names.setting("sealed_in"))
                 .with("gapsName", Sql.literal(names.move() + ".gaps"))
                 .with("placesName", Sql.literal(names.move() + ".places"))

@@ -89,6 +89,21 @@ public record Pins(Blueprint blueprint) {
         return Sql.join(" UNION ALL ", tables, table -> "SELECT FROM " + table(table));
     }
 
+    /** The same for a partitioned table, where a scan that is planned away would leave out the partitions. */
+    String scanOfPartitions(MappedTable table) {
+        Scope scope = new Scope().with("table", table(table));
+        List<String> deciding = table.identity().stream()
+                .filter(table.table().partitionColumns()::contains)
+                .toList();
+        return "SELECT FROM " + table(table) + " t WHERE true"
+                + Sql.join(
+                        "",
+                        deciding,
+                        column -> " AND\n"
+                                + scope.with("column", Sql.identifier(column))
+                                        .render("codegen/rewrites#pruned_at_start"));
+    }
+
     /** A query for the layout's records, in their {@link RecordForm}. */
     public String records(Mapping mapping) {
         return (inUse()

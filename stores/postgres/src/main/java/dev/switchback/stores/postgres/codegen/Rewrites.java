@@ -70,7 +70,10 @@ record Rewrites(Blueprint blueprint) {
 
     /** A scan that is planned away still locks its table, but not the partitions. */
     private String scanOf(MappedTable table) {
-        return "SELECT FROM " + blueprint.pins().table(table) + (table.table().partitioned() ? "" : " WHERE false");
+        Pins pins = blueprint.pins();
+        return table.table().partitioned()
+                ? pins.scanOfPartitions(table)
+                : "SELECT FROM " + pins.table(table) + " WHERE false";
     }
 
     private List<MappedTable> readBy(String body, Map<Mapping, String> queries) {

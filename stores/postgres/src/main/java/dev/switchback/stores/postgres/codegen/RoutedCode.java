@@ -83,6 +83,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         // Only in a move can the least epoch be ahead of the fences, and so of what a write stores.
         Scope scope = blueprint
                 .scope()
+                .with("rootIsPartitioned", blueprint.old().root().table().partitioned())
                 .with("shownEpoch", new LeastEpoch(blueprint).shown())
                 .with("amendedEpoch", move == null ? 0 : move.leastEpoch());
         return scope.with("showAmendedEpoch", move == null ? "" : scope.render("codegen/one_record#show_amended_epoch"))

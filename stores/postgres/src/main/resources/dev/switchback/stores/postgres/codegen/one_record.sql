@@ -19,8 +19,12 @@ DECLARE
   _shown boolean;
   _tags text[];
 BEGIN
-  PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
-  _present := FOUND;
+  IF ${rootIsPartitioned} THEN
+    _present := ${code}.lock_partitioned_root(k);
+  ELSE
+    PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
+    _present := FOUND;
+  END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
   SELECT _present OR (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL, ${givesRecord}, ${tags}, greatest(v.counter, ${floor})
   INTO _present, _shown, _tags, _answer.counter

@@ -28,5 +28,9 @@ BEGIN
   RETURN true;
 END $switchback$;
 
+-- name: pruned_at_start
+-- The planner cannot tell that this is null, so the plan names and locks every partition. It then opens none.
+t.${column} = CASE WHEN pg_backend_pid() = 0 THEN (NULL::${table}).${column} END
+
 -- name: guard
   PERFORM ${code}.require_no_rewrite(${names}) FROM (${scans}) locked LIMIT 0;

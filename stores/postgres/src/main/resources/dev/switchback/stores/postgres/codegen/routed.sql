@@ -29,6 +29,16 @@ ${tiesKept}
   END LOOP;
 END $switchback$;
 
+-- Says whether the row was there. A cached plan that locks rows opens every partition, so among many this is
+-- planned for its key.
+CREATE FUNCTION ${code}.lock_partitioned_root(k ${code}.key) RETURNS boolean LANGUAGE plpgsql
+SET plan_cache_mode = auto AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
+  RETURN FOUND;
+END $switchback$;
+
 -- Applies operations in order, a round at a time. Any error undoes them all. Those of separate clients share a round where
 -- none can affect another: the tables are plain, and their keys differ.
 CREATE FUNCTION ${code}.write(
@@ -70,8 +80,12 @@ ${requireUnloaded}
           AS o(${keyNames}, kind, epoch, body, if_match, if_none_match, n)) k;
 
   -- In the order of their keys, so that two calls do not deadlock.
-  PERFORM count(*) FROM unnest(_asked) k,
-    LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} AND NOT k.stale FOR NO KEY UPDATE) locked;
+  IF ${rootIsPartitioned} THEN
+    PERFORM ${code}.lock_partitioned_root(ROW(${keyOfK})) FROM unnest(_asked) k WHERE NOT k.stale;
+  ELSE
+    PERFORM count(*) FROM unnest(_asked) k,
+      LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} AND NOT k.stale FOR NO KEY UPDATE) locked;
+  END IF;
 
   FOR _operations IN SELECT array_agg(o ORDER BY ${keyNames}) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
     SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::${code}.result) FILTER (WHERE NOT applies),
