@@ -9,6 +9,9 @@
   </parent>
   <artifactId>switchback-lab</artifactId>
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>
+  <properties>
+    <fleets.per.core>0.22</fleets.per.core>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.switchback</groupId>
@@ -79,7 +82,7 @@
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.22
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${fleets.per.core}
               junit.jupiter.execution.timeout.default = 5m
               junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
             </configurationParameters>

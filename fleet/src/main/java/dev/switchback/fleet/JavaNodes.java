@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Knows how to run a controller, an agent or a router, with this process's own Java and class path. */
 final class JavaNodes implements Launcher {
     private static final String MAIN_CLASS = "dev.switchback.cli.Main";
+    private static final String CLASS_CACHE = "-XX:AOTCache=";
     private static final List<String> AGENTS_FILES = List.of("SWITCHBACK_SEARCH_PASSFILE", "SWITCHBACK_SEARCH_CA");
 
     /** With fewer, seven nodes' optimising compilers take a third of the machine for minutes, and requests time out. */
@@ -104,13 +105,20 @@ final class JavaNodes implements Launcher {
             options.addAll(STEADY_CODE);
             options.add("-XX:+UseTransparentHugePages");
         }
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> option.startsWith("-XX:AOTCache="))
-                .map(own -> otherBuild()
-                        .map(build -> "-XX:AOTCache=" + build + "/classes.aot")
-                        .orElse(own))
-                .forEach(options::add);
+        classCache().ifPresent(options::add);
         return options;
+    }
+
+    private static Optional<String> classCache() {
+        if (otherBuild().isPresent()) {
+            return otherBuild()
+                    .map(build -> Path.of(build, "classes.aot"))
+                    .filter(Files::exists)
+                    .map(cache -> CLASS_CACHE + cache);
+        }
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith(CLASS_CACHE))
+                .findFirst();
     }
 
     private static Optional<String> otherBuild() {
