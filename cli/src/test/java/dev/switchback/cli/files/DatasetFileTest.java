@@ -54,6 +54,15 @@ class DatasetFileTest {
     }
 
     @Test
+    void aGroupIsAllTablesOrAList() throws IOException {
+        String head = "dataset: shop\nstore: main\n";
+        assertThat(read(head + "Group: ALL").dataset().tables()).containsExactly(TableSpec.EVERY_TABLE);
+        assertThat(read(head + "group: [city, billing.*]").dataset().tables())
+                .containsExactly(TableSpec.inGroup("city"), TableSpec.inGroup("billing.*"));
+        assertThatThrownBy(() -> read(ORDERS + "group: all")).hasMessageContaining("takes the place of 'tables'");
+    }
+
+    @Test
     void readsAFileTypedLoosely() throws IOException {
         assertThat(read("""
                 ---

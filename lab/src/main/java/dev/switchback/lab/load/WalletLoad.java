@@ -72,9 +72,9 @@ public final class WalletLoad extends Traffic {
     }
 
     /** Makes the tables, and gives the text of their dataset's file. */
-    public static String createTables(FleetInfo fleet) {
+    public static String createTables(FleetInfo fleet, boolean asGroup) {
         Shards.of(fleet, FIRST_STORE).execute(Resources.sql("wallets-schema").formatted(WALLETS));
-        return Resources.lab("wallets-dataset.yaml");
+        return Resources.lab(asGroup ? "wallets-group.yaml" : "wallets-dataset.yaml");
     }
 
     /** Paused. */

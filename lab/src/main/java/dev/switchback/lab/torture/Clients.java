@@ -128,7 +128,7 @@ final class Clients implements AutoCloseable {
                                 "owner",
                                 WalletLoad.FIRST_STORE,
                                 WalletLoad.SECOND_STORE),
-                        "id",
+                        walletsAreAGroup() ? null : "id",
                         fleet,
                         wallets,
                         main));
@@ -216,6 +216,10 @@ final class Clients implements AutoCloseable {
         }
     }
 
+    private boolean walletsAreAGroup() {
+        return Math.floorMod(rig.employees().seed(), 4) >= 2;
+    }
+
     private void adoptAll(Map<String, String> backends, Plans plans) {
         String example = Resources.example("quillmark/dataset.yaml");
         for (String dataset : List.of(
@@ -223,7 +227,7 @@ final class Clients implements AutoCloseable {
                 example.replace("employees", "notices"),
                 example.replace("dataset: employees", "dataset: staff").replace("store: main", "store: " + EAST),
                 Resources.example("quillmark/leave-dataset.yaml"),
-                WalletLoad.createTables(fleet))) {
+                WalletLoad.createTables(fleet, walletsAreAGroup()))) {
             commander.insist(new Command.Adopt(
                     DatasetFile.read(Path.of(rig.file("dataset.yaml", dataset))).dataset(), null));
         }

@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
 sealed interface Subject {
@@ -195,8 +196,9 @@ sealed interface Subject {
         }
     }
 
-    /** {@code first} is where its root table is in the first round. */
-    record Move(String name, Table first, String placementColumn, FleetInfo fleet, Traffic load, MainStore main)
+    /** {@code first} is where its root table is in the first round. A group has no placement. */
+    record Move(
+            String name, Table first, @Nullable String placementColumn, FleetInfo fleet, Traffic load, MainStore main)
             implements Subject {
         @Override
         public String plan(int round) {
@@ -204,8 +206,11 @@ sealed interface Subject {
                 migration: move
                 dataset: %s
                 reversible_for: 14d
-                to: {store: %s, placement: {column: %s, rule: modulo}}
-                """.formatted(first.dataset(), oldStore(round + 1), placementColumn);
+                to: {store: %s%s}
+                """.formatted(
+                    first.dataset(),
+                    oldStore(round + 1),
+                    placementColumn == null ? "" : ", placement: {column: " + placementColumn + ", rule: modulo}");
         }
 
         @Override

@@ -30,6 +30,7 @@ class WholeDatabaseIT extends PortScenario {
         cluster.kill(Side.NEW.server);
         run("rollback", "--detach");
         pgbench(port(), "--no-vacuum", "--transactions=5").report();
+        cluster.restartWhatIsDown();
 
         assertThat(store(Side.OLD).sum(TRANSACTIONS)).isEqualTo(acknowledged + 5);
         assertThat(Stream.of(

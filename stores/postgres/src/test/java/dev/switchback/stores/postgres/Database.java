@@ -203,6 +203,10 @@ final class Database implements AutoCloseable {
         execute(owner, sql);
     }
 
+    Connection connectOwner() throws SQLException {
+        return connect(server, name, server.owner(), server.ownerPassword());
+    }
+
     /** As a role whose prepared transactions the agents may finish. They may not the application's. */
     Connection connectClerk() throws SQLException {
         return connect(server, name, "clerk", server.ownerPassword());

@@ -174,6 +174,27 @@ class GroupTest {
         }
     }
 
+    /** A group lacks the record API's functions, and the server misses one only when it is called. */
+    @Test
+    void everyFunctionThatItsFunctionsCallIsThere() throws SQLException {
+        String missing = """
+                SELECT DISTINCT proname || ' calls ' || called[1]
+                FROM pg_proc, regexp_matches(pg_get_functiondef(oid), '("?switchbackfn_\\w+"?\\.\\w+)\\(', 'g') called
+                WHERE pronamespace::regnamespace::text LIKE 'switchback%' AND prokind = 'f'
+                  -- Only the record API reaches these callers, and amend makes those callees.
+                  AND proname !~ '^(warm_|park$)' AND called[1] NOT LIKE '%owed%'
+                  AND NOT EXISTS (SELECT FROM pg_proc f WHERE f.proname = split_part(called[1], '.', 2))""";
+        try (MoveRig rig = MoveRig.ofGroup(SHOP, "team", "person", "history", "sale")) {
+            assertThat(rig.old.texts(missing)).isEmpty();
+            rig.start();
+            assertThat(rig.old.texts(missing)).isEmpty();
+            assertThat(rig.next.getFirst().texts(missing)).isEmpty();
+            assertThat(rig.old.texts("SELECT switchbackfn_" + Fixtures.DATASET + ".holds_transactions(0)"))
+                    .containsExactly("f");
+            assertThat(rig.next.getFirst().tables()).hasSize(6).doesNotContain("public.unused");
+        }
+    }
+
     static void served(MoveRig rig, String sql) throws SQLException {
         assertThat(rig.wrapped(sql)).as(sql).isInstanceOf(DataReply.Served.class);
     }

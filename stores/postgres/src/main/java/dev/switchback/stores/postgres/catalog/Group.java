@@ -14,6 +14,8 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +92,18 @@ public record Group(Layout layout) {
 
     /** The group as a move's {@link #rowDefinitions} have it, whatever tables and keys have come since. */
     public Mapping resolve(Session session, Names names, Map<String, String> definitions) {
+        List<Table> found = Table.findAll(session, definitions.keySet());
+        if (found.size() < definitions.size()) {
+            Set<String> missing = new TreeSet<>(definitions.keySet());
+            found.forEach(table -> missing.remove(table.name()));
+            throw ProblemException.refused(
+                    "schema_changed",
+                    "the moving group's " + String.join(", ", missing) + " is not here",
+                    "make it again as it was, or run rollback --all");
+        }
         return mappingOf(
                 Resolver.plain(session, names, Slicing.OF_A_GROUP.keyColumns()),
-                Table.findAll(session, definitions.keySet()),
+                found,
                 table -> Json.read(Objects.requireNonNull(definitions.get(table.name())), Row.class)
                         .key());
     }
@@ -125,10 +136,14 @@ public record Group(Layout layout) {
     /** What both stores of a move must agree on, for each table. */
     public static Map<String, String> rowDefinitions(Mapping group) {
         return group.tables().stream()
-                .collect(Collectors.toMap(
-                        MappedTable::name,
-                        table -> Json.text(new Row(
-                                Sql.list(table.stored(), Column::definition),
-                                new RowKey.Choice(table.key(), table.sharesKeys())))));
+                .collect(Collectors.toMap(MappedTable::name, table -> rowDefinition(table, List.of())));
+    }
+
+    public static String rowDefinition(MappedTable table, List<String> withoutColumns) {
+        List<Column> columns = table.stored().stream()
+                .filter(column -> !withoutColumns.contains(column.name()))
+                .toList();
+        return Json.text(
+                new Row(Sql.list(columns, Column::definition), new RowKey.Choice(table.key(), table.sharesKeys())));
     }
 }

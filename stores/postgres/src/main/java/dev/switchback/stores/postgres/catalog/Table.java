@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,13 @@ public record Table(
                 "character varying",
                 "timestamp with time zone",
                 "timestamp without time zone");
+
+        private static final Pattern CONSTANT = Pattern.compile("'(?:[^']|'')*+'(::[^']+)?|[\\d.]+|true|false");
+
+        /** Whether it has a default that may give another value at another time. */
+        public boolean hasComputedDefault() {
+            return defaultValue != null && !CONSTANT.matcher(defaultValue).matches();
+        }
 
         /** Whether = finds two values equal only if they are identical, which 1.1 and 1.10 are not. */
         public boolean equalsExactly() {

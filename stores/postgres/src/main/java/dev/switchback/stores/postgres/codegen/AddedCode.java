@@ -1,6 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -48,17 +50,14 @@ public record AddedCode(Blueprint blueprint) {
         Keys keys = blueprint.keys();
         Move move = Objects.requireNonNull(blueprint.move());
         return withOrigin(StoreCode.storing(scope), move.isOld(), move.shard())
+                .with("knownColumns", Sql.list(blueprint.tables(), this::knownOf))
+                .with("mayBeWider", blueprint.isOfAGroup() ? scope.render("codegen/group#may_be_wider") : "true")
                 .with(
-                        "knownColumns",
-                        Sql.list(
-                                blueprint.tables(),
-                                table -> "(%s, %s, %s, %s)"
-                                        .formatted(
-                                                Sql.literal(table.name()),
-                                                Sql.textArray(table.key()),
-                                                Sql.textArray(table.identity()),
-                                                Sql.textArray(Table.names(
-                                                        table.table().columns())))))
+                        "sharingKeys",
+                        Sql.textArray(blueprint.tables().stream()
+                                .filter(MappedTable::sharesKeys)
+                                .map(MappedTable::name)
+                                .toList()))
                 .with("keyOfKept", Sql.columns("_kept.", keys.parts()))
                 .with(
                         "addedBetween",
@@ -68,6 +67,21 @@ public record AddedCode(Blueprint blueprint) {
                                 keys.parts(),
                                 "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
                 .render(TEMPLATES + "functions");
+    }
+
+    private String knownOf(MappedTable table) {
+        List<String> columns = Table.names(table.table().columns());
+        String matches = blueprint.isOfAGroup()
+                ? "k.k1 = " + Sql.literal(table.name()) + " AND "
+                        + new RowKey(blueprint.keys().names(), table).matches()
+                : blueprint.keys().matches("t.", table.key());
+        return "(%s, %s, %s, %s, %s)"
+                .formatted(
+                        Sql.literal(table.name()),
+                        Sql.textArray(table.key()),
+                        Sql.textArray(table.sharesKeys() ? columns : table.identity()),
+                        Sql.textArray(columns),
+                        Sql.literal(matches));
     }
 
     /** A condition that the planner turns into a constant. */

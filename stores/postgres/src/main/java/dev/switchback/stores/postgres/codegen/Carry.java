@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the values that were written to added columns before their amendment to the other layout. */
 public record Carry(Blueprint blueprint, Changes.Found changes) {
@@ -20,7 +21,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
 
     /** A query for the keys with values, in the whole of those tables. */
     public String scan() {
-        return keysQuery(tablesToScan(), MappedTable::name);
+        return blueprint.isOfAGroup() ? keysInGroup(null) : keysQuery(tablesToScan(), MappedTable::name);
     }
 
     /**
@@ -33,8 +34,9 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
                 .scope()
                 .with(
                         "later",
-                        keysWithValues(
-                                moving ? blueprint.tables() : blueprint.old().tables(), rowsOf(noted)))
+                        moving
+                                ? keysInAMove(noted)
+                                : keysWithValues(blueprint.old().tables(), rowsOf(noted)))
                 .with("underLock", keysWithValues(blueprint.newTables(), rowsOf(noted)));
     }
 
@@ -46,10 +48,8 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         if (move == null) {
             return hasTablesToScan() ? stopNoting + withKeys(rows).render("codegen/amend#carry_in_one_database") : "";
         }
-        Scope scope = blueprint
-                .scope()
-                .with("oldCode", code.oldCode())
-                .with("keys", keysWithValues(blueprint.tables(), rows));
+        Scope scope =
+                blueprint.scope().with("oldCode", code.oldCode()).with("keys", keysInAMove(code.oldCode() + ".noted"));
         String carry = stopNoting
                 + scope.render("codegen/amend#carry_in_a_move")
                 + (hasTablesToScan() ? "\n" + scope.render("codegen/amend#owe") : "");
@@ -92,6 +92,32 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
                 .render("codegen/amend#rows_of_noted");
     }
 
+    private String keysInAMove(String noted) {
+        return blueprint.isOfAGroup() && hasTablesToScan()
+                ? "ARRAY(" + keysInGroup(noted) + ")"
+                : keysWithValues(blueprint.tables(), rowsOf(noted));
+    }
+
+    private String keysInGroup(@Nullable String noted) {
+        return Sql.join("\nUNION ", tablesToScan(), table -> {
+            Scope scope = blueprint.keys().names().scope().with("table", Sql.literal(table.name()));
+            return scope.with("holdsValue", Sql.literal(holdsValue(table)))
+                    .with(
+                            "among",
+                            noted == null ? "NULL" : scope.with("noted", noted).render("codegen/group#noted"))
+                    .render("codegen/group#keys_with_values");
+        });
+    }
+
+    private String holdsValue(MappedTable table) {
+        return Sql.join(
+                " OR ",
+                added(table),
+                column -> blueprint.isOfAGroup() && column.hasComputedDefault()
+                        ? "num_nonnulls(t." + column.quoted() + ") > 0"
+                        : FillCode.isNotDefault("t.", column));
+    }
+
     private String keysWithValues(List<MappedTable> tables, Function<MappedTable, String> rows) {
         List<MappedTable> altered = altered(tables);
         return altered.isEmpty()
@@ -107,9 +133,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
                         .with("key", blueprint.keys().of("t.", table.key()))
                         .with("keyColumns", Sql.columns("t.", table.key()))
                         .with("table", rows.apply(table))
-                        .with(
-                                "holdsValue",
-                                Sql.join(" OR ", added(table), column -> FillCode.isNotDefault("t.", column)))
+                        .with("holdsValue", holdsValue(table))
                         .render("codegen/amend#keys_with_values"));
     }
 
@@ -125,8 +149,11 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
     }
 
     private String widenMisfits(Session session, CodeSwap code) {
-        List<String> before = attributes(session, code.oldCode() + ".record");
         RecordForm form = RecordForm.of(blueprint);
+        if (blueprint.isOfAGroup()) {
+            return Sql.lines(tablesToScan(), table -> new GroupCode(blueprint).widenMisfits(table, added(table)));
+        }
+        List<String> before = attributes(session, code.oldCode() + ".record");
         return blueprint
                 .scope()
                 .with("oldCode", code.oldCode())

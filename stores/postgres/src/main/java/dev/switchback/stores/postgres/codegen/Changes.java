@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,15 @@ public record Changes(Session session, Names names) {
         }
     }
 
-    public record Found(List<Column> columns, List<Alteration.Rule> rules) {}
+    public record Found(List<Column> columns, List<Alteration.Rule> rules) {
+        public Found without(Predicate<String> table) {
+            return new Found(
+                    columns.stream()
+                            .filter(column -> !table.test(column.relation()))
+                            .toList(),
+                    rules.stream().filter(rule -> !table.test(rule.relation())).toList());
+        }
+    }
 
     /** Since the functions were made. */
     public Found found() {

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.SearchPath;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
@@ -60,6 +61,7 @@ public record Generator(Blueprint blueprint) {
                 new GateCode(blueprint).functions(),
                 records.functions(),
                 records instanceof LayoutCode layouts ? new RoutedCode(blueprint, layouts).functions() : "",
+                unconfirmedWrites(),
                 moving == null ? collectingTombstones() : moving.functions()));
         if (splitting && records instanceof LayoutCode layouts) {
             parts.add(new MirrorCode(blueprint, layouts).functions());
@@ -80,6 +82,17 @@ public record Generator(Blueprint blueprint) {
         parts.add(new LeastEpoch(blueprint).functions());
         parts.add(new Respellings(blueprint, records.form()).function());
         return new Rewrites(blueprint).guarding(String.join("\n", parts));
+    }
+
+    private String unconfirmedWrites() {
+        Keys keys = blueprint.keys();
+        return blueprint
+                .scope()
+                .with("run", ConfirmedReads.RUN)
+                .with(
+                        "versionsBetween",
+                        keys.between("t.xmin AS writer", keys.names().state() + ".versions", keys.parts(), ""))
+                .render("jdbc/unconfirmed#functions");
     }
 
     private String collectingTombstones() {

@@ -12,6 +12,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -26,6 +27,7 @@ final class GroupCode implements RecordCode {
     /** As the type of that name in group.sql. */
     private record Member(
             String name,
+            int width,
             String source,
             String aliases,
             String rowType,
@@ -71,6 +73,7 @@ final class GroupCode implements RecordCode {
                 .toList();
         return new Member(
                 table.name(),
+                table.table().columns().size(),
                 blueprint.pins().table(table),
                 blueprint.pins().aliases(table),
                 rowType(table),
@@ -160,6 +163,18 @@ final class GroupCode implements RecordCode {
                                 "written()"));
     }
 
+    /** Statements that give the table's misfits the defaults of these columns. */
+    String widenMisfits(MappedTable table, List<Column> added) {
+        return scope.with("table", Sql.literal(table.name()))
+                .with(
+                        "defaults",
+                        Sql.list(
+                                added,
+                                column -> "(" + Objects.requireNonNullElse(column.defaultValue(), "NULL") + ")::"
+                                        + column.type()))
+                .render(READS + "widen_misfits");
+    }
+
     @Override
     public String storeExactly() {
         return scope.render(WRITES + "storing");
@@ -190,6 +205,11 @@ final class GroupCode implements RecordCode {
     @Override
     public String driftOfKeys() {
         return scope.render(WRITES + "drift");
+    }
+
+    @Override
+    public String tablesOfKeys() {
+        return "ARRAY(SELECT to_regclass(k1) FROM unnest(_keys) GROUP BY k1)";
     }
 
     @Override

@@ -173,6 +173,11 @@ final class LayoutCode implements RecordCode {
     }
 
     @Override
+    public String tablesOfKeys() {
+        return MappedTable.asOids(blueprint.tables());
+    }
+
+    @Override
     public String inserts() {
         return inserts(blueprint.tables());
     }

@@ -122,7 +122,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     }
 
     private String outbox() {
-        Scope scope = scope().with("tables", MappedTable.asOids(blueprint.tables()))
+        // The subquery has the names looked up once for a statement, and not for each of its rows.
+        Scope scope = scope().with("tables", "(SELECT " + MappedTable.asOids(blueprint.tables()) + ")::regclass[]")
                 .with(
                         "systemClasses",
                         Sql.textArray(Errors.SYSTEM_CLASSES.stream().sorted().toList()))
@@ -134,6 +135,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("wroteMore", FurtherRecords.CODE)
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
+                .with("isGroup", blueprint.isOfAGroup())
+                .with("tablesOfKeys", records.tablesOfKeys())
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
                 .with("driftOfKeys", records.driftOfKeys());
@@ -159,6 +162,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
                         .withUpdate(scope)
+                        .with("tablesOfKeys", layouts.tablesOfKeys())
                         .with("pinSession", new SessionPins(blueprint).ensure())
                         .with("hasAddedColumns", new AddedCode(blueprint).hasAddedColumns())
                         .with("moneyClause", exact ? "SET " + RecordForm.MONEY : "")

@@ -74,7 +74,10 @@ public record Pins(Blueprint blueprint) {
                 + blueprint
                         .scope()
                         .with("views", Sql.list(blueprint.tables(), this::table))
-                        .with("tables", String.join(", ", blueprint.tableNames()))
+                        // A framework drops its tables with CASCADE, which would stop the rest of its group.
+                        .with(
+                                "tables",
+                                blueprint.isOfAGroup() ? "(SELECT) nothing" : String.join(", ", blueprint.tableNames()))
                         .with("keys", blueprint.scope().render("codegen/cascade_stop#keys"))
                         .render("codegen/cascade_stop#objects");
     }

@@ -17,6 +17,9 @@ sealed interface RecordCode permits LayoutCode, GroupCode {
     /** The function {@code store_exactly}. */
     String storeExactly();
 
+    /** An expression: the tables that may hold rows of {@code _keys}, as {@code regclass[]}. */
+    String tablesOfKeys();
+
     /** A query over the records {@code t} with keys in ({@code _after}, {@code _upto}]. The tail continues its WHERE. */
     String recordsBetween(String select, String tail);
 

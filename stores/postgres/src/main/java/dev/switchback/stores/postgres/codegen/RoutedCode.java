@@ -5,7 +5,6 @@ import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -61,19 +60,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .render("codegen/routed#functions")
                 + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
-                        .functions(new Bypasses(blueprint).aroundRequest(shared, "ARRAY[k]"))
-                + "\n"
-                + scope.with("run", ConfirmedReads.RUN)
-                        .with(
-                                "versionsBetween",
-                                blueprint
-                                        .keys()
-                                        .between(
-                                                "t.xmin AS writer",
-                                                scope.fill("${state}.versions"),
-                                                blueprint.keys().parts(),
-                                                ""))
-                        .render("jdbc/unconfirmed#functions");
+                        .functions(new Bypasses(blueprint).aroundRequest(shared, "ARRAY[k]"));
     }
 
     /** What the functions for a set and those for one record have in common. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param record in a move, takes the place of {@link Transplant#record}
  * @param fields and this of {@link Transplant#fields}
  * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name
+ * @param annexes what a group has gained, in order
  */
 public record Alteration(
         int format,
@@ -30,24 +31,45 @@ public record Alteration(
         List<Table.Column> record,
         List<Field> fields,
         List<Redefinition> redefinitions,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Annex> annexes) {
     public static final int FORMAT = 2;
 
-    static final Alteration NONE =
-            new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    static final Alteration NONE = new Alteration(
+            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** Format 1 has no {@code redefinitions}. */
     public Alteration {
         redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
+        annexes = Objects.requireNonNullElse(annexes, List.of());
         droppedColumns = Objects.requireNonNullElse(droppedColumns, List.of());
     }
 
-    /** {@code inOldStore} is true throughout a migration within one store. */
-    public record AddedColumn(boolean inOldStore, String table, Table.Column column) {
+    /**
+     * @param inOldStore true throughout a migration within one store
+     * @param filler where no constant default tells what the rows that exist hold: what they get until each is sent again
+     */
+    public record AddedColumn(
+            boolean inOldStore,
+            String table,
+            Table.Column column,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String filler) {
+        public AddedColumn(boolean inOldStore, String table, Table.Column column) {
+            this(inOldStore, table, column, null);
+        }
+
         public String statement() {
-            return "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + column.definition()
-                    + (column.defaultValue() == null ? "" : " DEFAULT " + column.defaultValue())
+            String own = column.defaultValue();
+            String first = filler == null ? own : filler;
+            String add = "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + column.definition()
+                    + (first == null ? "" : " DEFAULT " + first)
                     + (column.notNull() ? " NOT NULL;" : ";");
+            return filler == null
+                    ? add
+                    : add + "ALTER TABLE " + table + " ALTER " + column.quoted()
+                            + (own == null ? " DROP DEFAULT;" : " SET DEFAULT " + own + ";");
         }
     }
 
@@ -111,6 +133,14 @@ public record Alteration(
 
     public Alteration withRecord(List<Table.Column> columnsOfRecord, List<Field> fieldsOfRecord) {
         return new Alteration(
-                format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions, droppedColumns);
+                format,
+                columns,
+                rules,
+                carried,
+                columnsOfRecord,
+                fieldsOfRecord,
+                redefinitions,
+                droppedColumns,
+                annexes);
     }
 }

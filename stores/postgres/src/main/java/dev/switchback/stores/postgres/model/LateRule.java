@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.model;
 
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -23,15 +24,20 @@ public record LateRule(String table, String name, String definition, String stat
     private static final Pattern NOT_NULL = Pattern.compile("(?s) NOT NULL (%s) .*".formatted(NAME));
 
     public static List<LateRule> of(Transplant transplant) {
-        return STATEMENT
-                .matcher(transplant.atContract())
-                .results()
-                .map(LateRule::of)
-                .toList();
+        return in(transplant.atContract());
+    }
+
+    static List<LateRule> in(String statements) {
+        return STATEMENT.matcher(statements).results().map(LateRule::of).toList();
     }
 
     private static LateRule of(MatchResult found) {
         return new LateRule(found.group(1), found.group(2), found.group(3), found.group());
+    }
+
+    /** Takes its name as the catalog spells it. */
+    public boolean is(String ofTable, String named) {
+        return table.equals(ofTable) && Table.spelled(name).equals(named);
     }
 
     /** One that is NOT ENFORCED neither checks nor acts. */

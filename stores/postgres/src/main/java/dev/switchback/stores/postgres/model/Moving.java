@@ -7,6 +7,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The move that a server takes part in, as it stores it.
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param layout the layout that the move added, as it was called when the server was given its structures
  * @param objects what the move created in the new store
  * @param strays a condition: the tables hold rows that belong to no record
+ * @param annexed the structures, with the tables that amendments have added to a group
  */
 public record Moving(
         int format,
@@ -21,14 +23,21 @@ public record Moving(
         LayoutId layout,
         String structures,
         List<CatalogChange.Added> objects,
-        String strays) {
+        String strays,
+        @Nullable String annexed) {
+    /** As far as the move's end needs it. */
+    public Transplant transplant() {
+        return Transplant.of(annexed == null ? structures : annexed);
+    }
 
     public static Optional<Moving> read(Session session, Names names) {
         if (!session.hasSchema(names.move())) {
             return Optional.empty();
         }
         StoredSchema.ofMove(names).format(session);
-        return Optional.of(session.records("SELECT * FROM " + names.move() + ".move", Moving.class)
+        return Optional.of(session.records(
+                        "SELECT *, obj_description(tableoid, 'pg_class') AS annexed FROM " + names.move() + ".move",
+                        Moving.class)
                 .getFirst());
     }
 

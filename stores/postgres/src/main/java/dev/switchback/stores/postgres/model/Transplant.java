@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,24 +134,33 @@ public record Transplant(
     }
 
     Transplant amended(Alteration alteration) {
+        List<Annex> annexes = alteration.annexes();
+        Map<String, String> rows = new TreeMap<>(wholeRows);
+        annexes.forEach(annex -> rows.putAll(annex.wholeRows()));
         return new Transplant(
                 format,
                 keyColumns,
                 alteration.record(),
                 alteration.fields(),
-                create + "\n;" + alteration.typesIn(false)
+                create + "\n;" + alteration.typesIn(false) + joined(annexes, Annex::create)
                         + Sql.lines(alteration.columnsIn(false).toList(), Alteration.AddedColumn::statement),
                 createOnShard,
                 indexes.stream()
                         .filter(index -> !alteration.dropsFromNewStore(index))
                         .toList(),
-                atContract,
-                guardOld,
-                unguardOld,
-                sequences,
-                wholeRows,
-                definitions,
+                atContract + joined(annexes, Annex::atContract),
+                guardOld + joined(annexes, Annex::guardOld),
+                unguardOld + joined(annexes, Annex::unguardOld),
+                Stream.concat(sequences.stream(), annexes.stream().flatMap(annex -> annex.sequences().stream()))
+                        .toList(),
+                rows,
+                Stream.concat(definitions.stream(), annexes.stream().flatMap(annex -> annex.definitions().stream()))
+                        .toList(),
                 leastEpoch,
                 demands);
+    }
+
+    private static String joined(List<Annex> annexes, Function<Annex, String> statements) {
+        return Sql.join("", annexes, annex -> "\n" + statements.apply(annex));
     }
 }

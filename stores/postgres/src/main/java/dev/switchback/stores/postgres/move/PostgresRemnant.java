@@ -91,7 +91,7 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
     private static String capSequencesThatStay(Moving moving) {
         return "\n"
                 + Sql.lines(
-                        Transplant.of(moving.structures()).sequences(),
+                        moving.transplant().sequences(),
                         sequence ->
                                 sequence.start() == null ? "" : SequenceBlock.cap(sequence.name(), sequence.start()));
     }
@@ -118,7 +118,7 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
 
     private String dropOldTables(Session session, Installed installed, Moving moving) {
         List<Doomed> doomed = Doomed.tables(installed.tables());
-        Transplant transplant = Transplant.of(moving.structures());
+        Transplant transplant = moving.transplant();
         if (!transplant.takesWholeDatabase()) {
             Doomed.requireNoDependents(session, site.names(), doomed);
         }

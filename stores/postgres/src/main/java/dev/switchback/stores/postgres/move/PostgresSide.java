@@ -224,6 +224,9 @@ public record PostgresSide(
 
     private Refit refitFor(DatasetOrders orders) {
         Move ordered = asOrdered(orders);
+        if (move.isOld() && !Alteration.of(ordered.amendment()).annexes().isEmpty()) {
+            new RowIndexes(site, ordered).build();
+        }
         return new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment());
     }
 

@@ -15,10 +15,12 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
+import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.CarriedRule;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.move.BoundValues;
 import dev.switchback.stores.postgres.shard.Redefiner;
 import dev.switchback.stores.postgres.sql.Names;
@@ -33,7 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Asks every shard what has been done to a migration's tables, and decides what the other layout must be given. */
@@ -42,7 +44,6 @@ final class AlterationSurvey {
             "give each layout a place for it, write the mapping in the plan, and run amend with --plan FILE";
 
     private static final String CODE = "cannot_amend";
-    private static final Pattern CONSTANT = Pattern.compile("'(?:[^']|'')*+'(::[^']+)?|[\\d.]+|true|false");
 
     private final Inspector inspector;
     private final Inspection.OfAmendment request;
@@ -53,6 +54,7 @@ final class AlterationSurvey {
     private final Set<String> changes = new LinkedHashSet<>();
     private final List<CarriedRule> carried = new ArrayList<>();
 
+    private final List<Annex> annexes = new ArrayList<>();
     private final Set<String> oldTables = new HashSet<>();
 
     /** Those that the new layout has as they are. */
@@ -95,7 +97,8 @@ final class AlterationSurvey {
                 List.of(),
                 List.of(),
                 redefinitions,
-                droppedColumns);
+                droppedColumns,
+                annexes);
     }
 
     /** In words. */
@@ -104,6 +107,9 @@ final class AlterationSurvey {
     }
 
     private void run() {
+        if (request.old().holdsAGroup()) {
+            surveyGroup(new AnnexPlanner(inspector, request, Objects.requireNonNull(request.move())));
+        }
         Expansion expansion = inspector
                 .onShard(request.store(), 0, (session, _) -> findTables(session))
                 .expansion();
@@ -207,7 +213,13 @@ final class AlterationSurvey {
     private Redefiner tryRedefinitions(Session session, boolean oldStore) {
         Alteration alteration = alteration();
         Redefiner redefiner = Redefiner.of(names, alteration, oldStore);
-        redefiner.giveObjects(session.begin(""));
+        session.begin("");
+        for (Annex annex : annexes) {
+            if (!oldStore && !annex.tables().stream().allMatch(session::hasRelation)) {
+                session.execute(annex.create());
+            }
+        }
+        redefiner.giveObjects(session);
         session.execute("SET LOCAL lock_timeout = '500ms';"
                 + Sql.lines(
                         alteration
@@ -221,8 +233,18 @@ final class AlterationSurvey {
         return redefiner;
     }
 
+    private void surveyGroup(AnnexPlanner planner) {
+        inspector
+                .onShard(request.store(), 0, (session, _) -> Table.findAll(session, planner.knownTables()))
+                .forEach(table -> kept.put(table.name(), new KeptTable(table, List.of())));
+        annexes.addAll(Alteration.of(request.earlier()).annexes());
+        planner.plan().ifPresent(annexes::add);
+    }
+
     private Installed findTables(Session session) {
-        for (TableSpec spec : request.old().tables()) {
+        for (TableSpec spec : request.old().holdsAGroup()
+                ? List.<TableSpec>of()
+                : request.old().tables()) {
             Table table = Table.require(session, spec.name());
             oldTables.add(table.name());
             if (request.plan().keeps(spec)) {
@@ -251,7 +273,20 @@ final class AlterationSurvey {
                     "an earlier release made its functions, and kept no note of the tables",
                     "undo the change, so that the agents can upgrade them; then make it again");
         }
-        Changes.Found found = seen.found();
+        int amended = Stamp.read(session, names).amendment();
+        Predicate<String> isAnnexed =
+                holder -> annexes.stream().anyMatch(annex -> annex.amendment() > amended && annex.brings(holder));
+        Changes.Found found = seen.found().without(isAnnexed);
+        if (request.old().holdsAGroup()) {
+            found.columns().stream()
+                    .map(Changes.Column::relation)
+                    .distinct()
+                    .filter(table -> !kept.containsKey(table) && !oldStore)
+                    .forEach(table -> refusals.add(
+                            CODE,
+                            "only the new store has " + table,
+                            "drop it there, make it in the old store, and run amend again"));
+        }
         if (request.move() != null) {
             new BoundValues(session).requireNoneAdded(found.columns());
         }
@@ -263,11 +298,37 @@ final class AlterationSurvey {
                                 oldStore,
                                 each.relation(),
                                 Table.require(session, each.relation()).column(Objects.requireNonNull(each.now()))))
+                        .map(added -> withFiller(session, added))
                         .toList(),
                 seen.inWords(),
                 seen.gainedRules(),
                 new RedefinitionSurvey.OnShard(
-                        oldStore, !found.columns().isEmpty(), seen.definitions(), Facts.agreedKeys(session, names)));
+                        oldStore,
+                        !found.columns().isEmpty(),
+                        seen.definitions().stream()
+                                .filter(each -> !isAnnexed.test(each.holder()))
+                                .toList(),
+                        Facts.agreedKeys(session, names)));
+    }
+
+    private static boolean startsAlike(Column column) {
+        return column.defaultValue() == null ? !column.notNull() : !column.hasComputedDefault();
+    }
+
+    /** A group's application owns its migrations, so such a column is taken while nobody reads the new store. */
+    private AddedColumn withFiller(Session session, AddedColumn added) {
+        Column column = added.column();
+        if (!request.old().holdsAGroup()
+                || !added.inOldStore()
+                || startsAlike(column)
+                || !session.isTrue(names.scope().render("shard/annexes#is_authority"))) {
+            return added;
+        }
+        String any = "SELECT quote_nullable((SELECT %s FROM %s LIMIT 1))".formatted(column.quoted(), added.table());
+        String filler = column.notNull()
+                ? session.plainQuery(any, row -> row.getString(1)).getFirst()
+                : "NULL";
+        return new AddedColumn(true, added.table(), column, filler);
     }
 
     private void refuseUnlessAdded(Changes.Column changed) {
@@ -284,11 +345,8 @@ final class AlterationSurvey {
         Column column = added.column();
         String label = added.table() + "." + column.name();
         boolean shared = request.move() == null && kept.containsKey(added.table());
-        boolean plain = !column.generated()
-                && !column.ownsSequence()
-                && (column.defaultValue() == null
-                        ? !column.notNull()
-                        : CONSTANT.matcher(column.defaultValue()).matches());
+        boolean plain =
+                !column.generated() && !column.ownsSequence() && (added.filler() != null || startsAlike(column));
         if (!shared && !plain) {
             refusals.add(
                     CODE,
@@ -311,7 +369,7 @@ final class AlterationSurvey {
     private Optional<AddedColumn> twinOf(AddedColumn added) {
         return request.move() == null
                 ? Optional.ofNullable(twins.get(added.table())).map(twin -> new AddedColumn(true, twin, added.column()))
-                : Optional.of(new AddedColumn(!added.inOldStore(), added.table(), added.column()))
+                : Optional.of(new AddedColumn(!added.inOldStore(), added.table(), added.column(), added.filler()))
                         .filter(_ -> kept.containsKey(added.table()));
     }
 
@@ -331,7 +389,7 @@ final class AlterationSurvey {
                                 + ", and only you can say what the new tables need in its place",
                         "add that to them, if anything, and run amend with --plan FILE");
             }
-        } else if (request.move() != null) {
+        } else if (request.move() != null && annexes.stream().noneMatch(annex -> annex.bringsKey(rule))) {
             carry(rule, table, request.move());
         }
     }

@@ -46,6 +46,9 @@ record AmendedBehaviour(Slicing slicing, MoveDesign design, List<Redefinition> f
                         .requireRoomInBlock(sequence.name(), sequence.limit(), holders::contains));
         refusals.throwIfAny();
 
+        if (own.holdsAGroup()) {
+            return List.of();
+        }
         Map<String, String> placements = new TreeMap<>();
         for (TableSpec spec : own.tables()) {
             Table table = Table.require(session, spec.name());

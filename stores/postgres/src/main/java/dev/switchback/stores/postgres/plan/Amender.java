@@ -28,6 +28,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.Refit;
 import dev.switchback.stores.postgres.shard.Site;
@@ -49,12 +50,6 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     private static final String TAKEN_BACK = "the stores had an amendment that the controllers' backup lacked";
 
     public Inspection.Amended inspect() {
-        if (request.old().holdsAGroup()) {
-            throw ProblemException.refused(
-                    "cannot_amend",
-                    "a group's move cannot be amended",
-                    "undo the change, or run rollback --all and start again");
-        }
         return lostAmendment()
                 .map(lost -> new Amender(inspector, request.after(lost)).workOut(List.of(TAKEN_BACK)))
                 .orElseGet(() -> workOut(List.of()));
@@ -84,19 +79,26 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         AlterationSurvey survey = AlterationSurvey.of(inspector, request);
         Alteration alteration = survey.alteration();
         MoveOrders move = request.move();
-        if (move != null) {
+        // A group maps nothing, so there is nothing more to try.
+        boolean maps = !request.old().holdsAGroup();
+        if (move != null && !maps) {
+            Transplant design = Transplant.of(move.design().structures());
+            alteration = alteration.withRecord(design.record(), design.fields());
+        } else if (move != null) {
             Blueprint rehearsed = rehearse(true, request.next(), alteration, this::checkOldStore);
             alteration = alteration.withRecord(rehearsed.old().fields(), rehearsed.fields());
         }
         Layout next = withAddedColumns(alteration);
         Blocker noCanary = move == null ? null : checkBehaviour(move, next, alteration);
-        rehearse(
-                move == null,
-                next,
-                alteration,
-                move == null
-                        ? this::checkInOneDatabase
-                        : (session, blueprint) -> checkNewStore(session, blueprint, survey));
+        if (maps) {
+            rehearse(
+                    move == null,
+                    next,
+                    alteration,
+                    move == null
+                            ? this::checkInOneDatabase
+                            : (session, blueprint) -> checkNewStore(session, blueprint, survey));
+        }
         return new Inspection.Amended(
                 next,
                 Json.text(alteration),

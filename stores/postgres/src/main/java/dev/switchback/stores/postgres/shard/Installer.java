@@ -231,7 +231,7 @@ public final class Installer {
                 code.prepare(session, blueprint);
                 site.commitSwap(
                         session,
-                        installed.tables(),
+                        blueprint.tableNames(),
                         LockMode.WRITERS,
                         attempt,
                         code.activate(blueprint) + amended + code.dropOld() + code.seal());

@@ -48,7 +48,7 @@ public final class MoveEnding {
 
     /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
     public static void leave(Site site, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
-        Transplant transplant = Transplant.of(moving.structures());
+        Transplant transplant = moving.transplant();
         String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
         CodeSwap code = new CodeSwap(site.names());
         // Dropping the move's triggers waits for readers too.

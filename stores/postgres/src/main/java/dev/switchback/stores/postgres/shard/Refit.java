@@ -80,6 +80,7 @@ public record Refit(
                     || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
             }
+            new Annexes(site, installed, move).create();
             missing = missingColumns(session);
             restarted = move == null
                     ? !installed.admitted()
@@ -110,7 +111,7 @@ public record Refit(
                 if (!site.beginFrom(installed, session)) {
                     return Optional.empty();
                 }
-                carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());
+                carry = new Carry(blueprint(session, installed), changes(session, installed));
             }
             new AddedValues(site, installed, carry)
                     .find(attempt, Alteration.of(amendment).droppedColumns());
@@ -119,8 +120,11 @@ public record Refit(
     }
 
     private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
+        Annexes annexes = new Annexes(site, installed, move);
+        List<String> tables = Stream.concat(installed.tables().stream(), annexes.tables().stream())
+                .toList();
         // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
-        session.execute("LOCK TABLE " + String.join(", ", installed.tables()) + " IN SHARE UPDATE EXCLUSIVE MODE");
+        session.execute("LOCK TABLE " + String.join(", ", tables) + " IN SHARE UPDATE EXCLUSIVE MODE");
         String renames = "";
         if (!amending
                 && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))
@@ -134,7 +138,7 @@ public record Refit(
             agreed.get().set(session);
         }
         Blueprint blueprint = blueprint(session, installed);
-        Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;
+        Changes.Found changes = amending ? covered(changes(session, installed), blueprint) : null;
         if (changes != null && !new AddedValues(site, installed, new Carry(blueprint, changes)).areFound(session)) {
             // The shard still looks outdated, so the next turn scans again.
             return;
@@ -142,6 +146,7 @@ public record Refit(
         CodeSwap code = new CodeSwap(site.names());
         code.prepare(session, blueprint);
         Facts.inherit(session, code);
+        annexes.prepare(session, blueprint);
         if (changes != null) {
             Facts.agree(
                     session,
@@ -157,9 +162,10 @@ public record Refit(
         boolean mayLackRules =
                 !isInOldStore() || Alteration.of(amendment).carried().stream().anyMatch(rule -> !rule.isIn(session));
         List<String> locked = Stream.concat(
-                        installed.tables().stream(), Stream.of(site.names().state() + ".versions"))
+                        tables.stream(), Stream.of(site.names().state() + ".versions"))
                 .toList();
-        session.commit(site.lock(locked, LockMode.WRITERS, attempt)
+        session.commit(site.lock(locked, annexes.sequences(), LockMode.WRITERS, attempt)
+                + annexes.statements(blueprint)
                 + code.activate(blueprint)
                 + carry
                 + owed
@@ -169,6 +175,10 @@ public record Refit(
                 + code.dropOld()
                 + code.seal()
                 + renames);
+    }
+
+    private Changes.Found changes(Session session, Installed installed) {
+        return new Annexes(site, installed, move).others(new Changes(session, site.names()).found());
     }
 
     public Blueprint blueprint(Session session, Installed installed) {

@@ -2,9 +2,9 @@
 -- each use. A session would keep some 200 kB of plans for each table that had functions of its own.
 
 -- name: members
--- All but the name and the flags are SQL over the row t, the key k, and the stored row r. RowKey.java explains the key.
+-- The texts after the name are SQL over the row t, the key k, and the stored row r. RowKey.java explains the key.
 CREATE TYPE ${code}.member AS (
-  name text, source text, aliases text, row_type text, fields text,
+  name text, width integer, source text, aliases text, row_type text, fields text,
   key text, indexed text, sought text, matches text, hashed boolean, shared boolean,
   columns text, given text, assignments text);
 
@@ -188,6 +188,18 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+-- For an amendment: the keys of the table's rows t that meet the condition, which may name columns that were added.
+CREATE FUNCTION ${code}.keys_where(_name text, _condition text, _among jsonb[] DEFAULT NULL)
+RETURNS SETOF ${code}.key LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+DECLARE
+  _m ${code}.member := ${code}.member(_name);
+BEGIN
+  RETURN QUERY EXECUTE format(
+    'SELECT $1, %1$s FROM ' || CASE WHEN _among IS NULL THEN '%2$s t'
+      ELSE 'unnest($2) k(k2), LATERAL (SELECT * FROM %2$s t WHERE %4$s OFFSET 0) t' END || ' WHERE %3$s',
+    _m.key, _name, _condition, _m.matches) USING _name, _among;
+END $switchback$;
+
 CREATE FUNCTION ${code}.sampled_keys(_percent float8) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _m ${code}.member;
@@ -211,3 +223,28 @@ ${code}.records_at(ARRAY[ROW(k.k1, k.k2)::${code}.key])
 
 -- name: last_key
 (SELECT ROW(max(name COLLATE "C") || ' ', '[]')::${code}.key FROM unnest(${code}.member_names()) name)
+
+-- name: keys_with_values
+SELECT ROW(k.*)::${code}.key FROM ${code}.keys_where(${table}, ${holdsValue}, ${among}) k
+
+-- name: noted
+ARRAY(SELECT DISTINCT k2 FROM ${noted} WHERE k1 = ${table})
+
+-- name: widen_misfits
+-- A misfit is kept as text, which goes by position, and the added columns come last.
+CREATE FUNCTION ${code}.widen_misfits() RETURNS void LANGUAGE sql ${pinned} AS $switchback$
+  UPDATE ${move}.misfits m SET record = (
+    SELECT ROW(k1, k2, CASE WHEN starts_with(held, '(') THEN left(held, -1) || added
+                            ELSE ARRAY(SELECT left(unnest(held::text[]), -1) || added)::text END)::text
+    FROM (SELECT (m.record::${code}.record).rows AS held, ',' || substr(ROW(${defaults})::text, 2) AS added) r)
+  WHERE record IS NOT NULL AND k1 = ${table}
+$switchback$;
+SELECT ${code}.widen_misfits();
+DROP FUNCTION ${code}.widen_misfits;
+
+-- name: may_be_wider
+-- A condition, whose cost does not grow with the tables: one of those of _keys has gained a column.
+(_keys IS NULL OR EXISTS (
+  SELECT FROM (SELECT DISTINCT k1 FROM unnest(_keys)) k
+  WHERE (${code}.member(k1)).width
+    <> (SELECT count(*) FROM pg_attribute WHERE attrelid = to_regclass(k1) AND attnum > 0 AND NOT attisdropped)))

@@ -23,6 +23,8 @@ FROM ${code}.reading r,
                      coalesce(array_agg(id) FILTER (WHERE c.oid IS NULL), '{}') AS others
               FROM unnest(r.objects) id LEFT JOIN pg_class c ON c.oid = id) kinds
 WHERE confirmed AND settled IS NOT NULL AND array_position(top, NULL) IS NULL
+  -- No subject would tell of a table that joins a group.
+  AND to_regproc(${codeName} || '.group_tables') IS NULL
 
 -- name: catalog
 -- A sum over the catalog's rows for each subject, and one under the empty name for what concerns all. It locks no table of a dataset.

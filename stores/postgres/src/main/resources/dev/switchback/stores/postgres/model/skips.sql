@@ -16,7 +16,7 @@ BEGIN
            least(place + (cap - place) / 2, greatest(cap - 1000000::numeric * seqincrement, seqmin)) AS due,
            given + CASE WHEN keeps_distance THEN least(greatest(place, 0), greatest(most - given, 0) / 2) ELSE 0 END AS resume
     FROM ${move}.move m,
-         ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean),
+         ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean),
                     unnest(current_setting('switchback.caps')::bigint[])) WITH ORDINALITY s(name, floor, most, keeps_distance, cap, n)
          JOIN pg_sequence ON seqrelid = to_regclass(name),
          LATERAL (SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart) AS place) own,

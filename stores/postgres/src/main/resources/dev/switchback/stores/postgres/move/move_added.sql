@@ -10,8 +10,8 @@
 CREATE TYPE ${code}.addition AS (key ${code}.key, rows jsonb);
 
 CREATE VIEW ${code}.added_columns AS
-  SELECT relation, key, identity, attname::text COLLATE "default" AS name, ${origin} AS origin
-  FROM (VALUES ${knownColumns}) t(relation, key, identity, known),
+  SELECT relation, key, identity, matches, attname::text COLLATE "default" AS name, ${origin} AS origin
+  FROM (VALUES ${knownColumns}) t(relation, key, identity, known, matches),
     LATERAL (SELECT attrelid, attnum, attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0
                AND NOT attisdropped AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
 
@@ -47,7 +47,7 @@ DECLARE
   _table record;
 BEGIN
   FOR _table IN
-    SELECT relation, key, identity, array_agg(name) AS names, jsonb_object_agg(name, origin) AS origins
+    SELECT relation, matches, identity, array_agg(name) AS names, jsonb_object_agg(name, origin) AS origins
     FROM ${code}.added_columns
     WHERE key || identity <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation))
     GROUP BY 1, 2, 3
@@ -55,15 +55,21 @@ BEGIN
     RETURN QUERY EXECUTE format(
       'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s, ''origins'', $3)
        FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t',
-      ${code}.as_texts(_table.identity), ${code}.as_texts(_table.names), _table.relation,
-      (SELECT string_agg(format('t.%I = k.k%s', name, n), ' AND ') FROM unnest(_table.key) WITH ORDINALITY c(name, n)))
+      ${code}.as_texts(_table.identity), ${code}.as_texts(_table.names), _table.relation, _table.matches)
     USING _keys, _table.relation, _table.origins;
   END LOOP;
 END $switchback$;
 
-CREATE FUNCTION ${code}.has_additions() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+-- Whether these records may have any, or with no keys given, any record.
+CREATE FUNCTION ${code}.has_additions(_keys ${code}.key[] DEFAULT NULL) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.added) OR EXISTS (SELECT FROM ${code}.added_columns);
+  IF EXISTS (SELECT FROM ${move}.added) THEN
+    RETURN true;
+  ELSIF NOT ${mayBeWider} THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM ${code}.added_columns);
 END $switchback$;
 
 -- A parcel has a fixed number of parts, which agents pass on unread. So these go in that of its unfit keys,
@@ -77,7 +83,7 @@ AS $switchback$
 DECLARE
   _added ${code}.addition[];
 BEGIN
-  IF ${code}.has_additions() THEN
+  IF ${code}.has_additions(_keys) THEN
     _added := ARRAY(
       SELECT ROW(key, jsonb_agg(rows))::${code}.addition FROM (
         SELECT * FROM ${code}.added_rows(_keys)
@@ -188,7 +194,9 @@ END $switchback$;
 -- none of its own.
 CREATE FUNCTION ${code}.put_added(_row jsonb, _overwrites boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _table regclass := (SELECT to_regclass(relation) FROM ${code}.record_keys WHERE relation = _row ->> 'relation');
+  _table regclass := (SELECT to_regclass(relation) FROM ${code}.record_keys WHERE relation = _row ->> 'relation'
+                        -- Nothing tells which of several equal rows had a value, so those are only saved.
+                        AND relation <> ALL (${sharingKeys}));
   _known boolean;
   _assignments text;
   _same_row text;

@@ -30,7 +30,7 @@ END $switchback$;
 -- A foreign key from another table into one of the dataset's.
 CREATE TYPE ${code}.tie AS (id oid, label text, acts_on_delete boolean, parent ${code}.counts, child ${code}.counts);
 
-CREATE FUNCTION ${code}.ties() RETURNS ${code}.tie[] LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.ties(_tables regclass[]) RETURNS ${code}.tie[] LANGUAGE plpgsql AS $switchback$
 BEGIN
   -- By way of their triggers, since no index finds a key by its parent.
   RETURN ARRAY(
@@ -38,12 +38,12 @@ BEGIN
                ${code}.counts_of(k.confrelid), ${code}.counts_of(k.conrelid))::${code}.tie
     FROM pg_constraint k
     WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = ANY (
-            ${tables}::oid[] || ARRAY(SELECT relid::oid FROM unnest(${tables}) t(whole), pg_partition_tree(whole)))))
+            _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole)))))
       AND k.contype = 'f' AND k.conparentid = 0 AND coalesce(pg_partition_root(k.conrelid), k.conrelid) <> ALL (${tables}));
 END $switchback$;
 
 -- What has been written on either side of each tie since _before was taken.
-CREATE FUNCTION ${code}.written_since(_before ${code}.tie[])
+CREATE FUNCTION ${code}.written_since(_before ${code}.tie[], _tables regclass[])
 RETURNS TABLE (label text, acts_on_delete boolean, parent_gained boolean, parent_lost boolean, child_gained boolean, child_changed boolean)
 LANGUAGE plpgsql AS $switchback$
 BEGIN
@@ -51,7 +51,7 @@ BEGIN
     RETURN QUERY
       SELECT b.label, b.acts_on_delete, (a.parent).inserted <> (b.parent).inserted, (a.parent).deleted <> (b.parent).deleted,
              (a.child).inserted <> (b.child).inserted, ((a.child).updated, (a.child).deleted) <> ((b.child).updated, (b.child).deleted)
-      FROM unnest(_before) b JOIN unnest(${code}.ties()) a USING (id);
+      FROM unnest(_before) b JOIN unnest(${code}.ties(_tables)) a USING (id);
   END IF;
 END $switchback$;
 

@@ -88,14 +88,15 @@ END $switchback$;
 -- another table stands: 'always', 'never', or 'alone', which is if nothing was inserted, for a delete may be half of a changed key.
 CREATE FUNCTION ${code}.store_watched(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _before ${code}.tie[] := ${code}.ties();
+  _tables regclass[] := ${tablesOfKeys};
+  _before ${code}.tie[] := ${code}.ties(_tables);
   _tie text;
 BEGIN
   IF _replace THEN
     PERFORM ${code}.store_exactly(_keys, '{}');
   END IF;
   PERFORM ${code}.store_exactly(_keys, _records);
-  SELECT label INTO _tie FROM ${code}.written_since(_before)
+  SELECT label INTO _tie FROM ${code}.written_since(_before, _tables)
   WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
   IF FOUND THEN
     RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);

@@ -278,6 +278,16 @@ BEGIN
   RETURN ${code}.clear_entries(_link, _keys::${code}.key[], _epochs::bigint[], _counters::bigint[]);
 END $switchback$;
 
+CREATE FUNCTION ${code}.holds_transactions(_link integer) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _oldest xid8 := ${code}.oldest_poster(_link);
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (SELECT xid FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> 0);
+END $switchback$;
+
 -- Locks the records, and gives the items whose version this store is still at.
 CREATE FUNCTION ${code}.still_current(_items ${code}.item[]) RETURNS ${code}.item[] LANGUAGE plpgsql AS $switchback$
 DECLARE

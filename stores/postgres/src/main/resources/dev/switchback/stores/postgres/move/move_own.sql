@@ -37,7 +37,7 @@ BEGIN
 ${update}
   END IF;
   IF _stored IS NOT TRUE THEN
-    IF NOT ${isOld} AND ${code}.ties() <> '{}' THEN
+    IF NOT ${isOld} AND ${code}.ties(${tablesOfKeys}) <> '{}' THEN
       RAISE feature_not_supported;
     END IF;
     SET CONSTRAINTS ALL DEFERRED;
@@ -106,17 +106,6 @@ BEGIN
     RETURN false;
   END IF;
   RETURN ${code}.clear_entries(_link, ${code}.keys_of(_parts), _epochs, _counters);
-END $switchback$;
-
-CREATE FUNCTION ${code}.holds_transactions(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _pinned text := ${pinSession};
-  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
-  _oldest xid8 := ${code}.oldest_poster(_link);
-BEGIN
-  RETURN EXISTS (
-    SELECT FROM (SELECT xid FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster OFFSET 0) e
-    WHERE xid <> 0);
 END $switchback$;
 
 -- name: fence

@@ -92,6 +92,23 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- A group's application runs its migrations through the port. The old store would have neither what one made nor
+-- what is then written there.
+CREATE FUNCTION ${code}.require_unaltered(_wrote_others boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF NOT _wrote_others AND current_setting('track_counts')::boolean AND NOT EXISTS (
+    SELECT FROM unnest('{pg_class, pg_attribute, pg_depend, pg_constraint, pg_type, pg_enum, pg_proc, pg_trigger}'::regclass[]) id
+    WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)
+  THEN
+    RETURN;
+  END IF;
+  IF (CASE WHEN ${code}.facts_are_known() THEN ${code}.shape() <> '' ELSE EXISTS (SELECT FROM ${code}.redefined) END) THEN
+    RAISE feature_not_supported USING
+      MESSAGE = 'switchback: from cutover until contract a group''s schema may not change, since a rollback would lose that',
+      HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.';
+  END IF;
+END $switchback$;
+
 -- For a transaction that has written no record. What it has written elsewhere may rest on any.
 CREATE FUNCTION ${code}.require_current(_gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
@@ -100,6 +117,9 @@ BEGIN
       PERFORM ${code}.require_no_large_object();
     END IF;
     PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences WHERE bucket = 0 AND NOT alone;
+    IF ${isGroup} AND FOUND THEN
+      PERFORM ${code}.require_unaltered(${code}.has_written_own_tables());
+    END IF;
   END IF;
 END $switchback$;
 
@@ -128,6 +148,9 @@ DECLARE
                      WHEN _only_its_row THEN NULL
                      WHEN ${code}.has_written_own_tables() THEN 'also writes other tables' END;
 BEGIN
+  IF ${isGroup} THEN
+    PERFORM ${code}.require_unaltered(_what IS NOT NULL AND ${code}.has_written_own_tables());
+  END IF;
   IF _what IS NULL THEN
     RETURN false;
   END IF;

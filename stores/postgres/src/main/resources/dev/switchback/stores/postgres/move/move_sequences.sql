@@ -4,7 +4,7 @@
 CREATE FUNCTION ${code}.blocks() RETURNS TABLE (name text, start bigint, most bigint, n bigint) LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN QUERY SELECT s.* FROM ${move}.move m,
-    ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
 END $switchback$;
 
 CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$

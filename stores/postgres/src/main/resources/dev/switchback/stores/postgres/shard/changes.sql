@@ -180,6 +180,7 @@ SELECT dependency FROM ${code}.hidden_dependencies WHERE purpose = ? ORDER BY 1 
 
 -- name: in_words
 SELECT DISTINCT CASE WHEN to_regclass(relation) IS NULL THEN format('%s was renamed or dropped', relation)
+                     WHEN relation NOT IN (SELECT unnest(tables) FROM ${state}.state) THEN format('the group gained the table %s', relation)
                      WHEN was IS NULL THEN format('%s gained the column %s', relation, now)
                      WHEN now IS NULL THEN format('%s lost the column %s', relation, was)
                      WHEN was <> now THEN format('%s.%s was renamed to %s', relation, was, now)

@@ -1,0 +1,3 @@
+dataset: wallets
+store: north
+group: all

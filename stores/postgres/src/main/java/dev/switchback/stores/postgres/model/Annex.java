@@ -1,0 +1,39 @@
+package dev.switchback.stores.postgres.model;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The tables and foreign keys that an amendment adds to a group's move. Each part extends the one of its name in the
+ * {@link Transplant}.
+ *
+ * @param objects those that {@code create} makes
+ */
+public record Annex(
+        int amendment,
+        Map<String, String> wholeRows,
+        List<String> objects,
+        String create,
+        String atContract,
+        String guardOld,
+        String unguardOld,
+        List<Transplant.Sequence> sequences,
+        List<PlannedFact> definitions) {
+    public Annex {
+        wholeRows = new TreeMap<>(wholeRows);
+    }
+
+    public List<String> tables() {
+        return List.copyOf(wholeRows.keySet());
+    }
+
+    /** Whether it accounts for a change of this table or object. */
+    public boolean brings(String holder) {
+        return objects.contains(holder);
+    }
+
+    public boolean bringsKey(Alteration.Rule rule) {
+        return LateRule.in(atContract).stream().anyMatch(key -> key.is(rule.relation(), rule.name()));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.Definition;
+import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.Group;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Annex;
+import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.LateRule;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.PlannedFact;
+import dev.switchback.stores.postgres.model.SequenceBlock;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.TriggerGuard;
+import dev.switchback.stores.postgres.move.PlannedDefinitions;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Plans a moving group afresh, and keeps what its new store lacks. It changes neither store. */
+final class AnnexPlanner {
+    /** Their keys are listed while the group's writers wait, which takes about a second for this many. */
+    private static final long MOST_ROWS = 100_000;
+
+    private static final Pattern MAKES_WHAT_A_COLUMN_MAY_NEED = Pattern.compile("CREATE (?:TYPE|DOMAIN|SCHEMA) ");
+
+    private final Inspector inspector;
+    private final Inspection.OfAmendment request;
+    private final MoveOrders move;
+    private final Names names;
+    private final Transplant known;
+
+    AnnexPlanner(Inspector inspector, Inspection.OfAmendment request, MoveOrders move) {
+        this.inspector = inspector;
+        this.request = request;
+        this.move = move;
+        this.names = Names.of(request.plan().dataset());
+        this.known =
+                new Move(request.slicing(), true, 0, request.next(), move.design(), request.earlier()).transplant();
+    }
+
+    List<String> knownTables() {
+        return List.copyOf(known.wholeRows().keySet());
+    }
+
+    /** Empty if the group has gained no table and no foreign key. */
+    Optional<Annex> plan() {
+        // First, so that a change which comes while the rest is read is taken for a later one.
+        List<PlannedFact> facts = inOldStore(session -> PlannedDefinitions.read(session, names));
+        Inspection.OfPlan afresh = new Inspection.OfPlan(
+                request.store(), request.slicing().towards(null), request.old(), request.plan(), move.store());
+        LaterRelease later = inspector.onShard(move.store(), 0, (session, _) -> LaterRelease.of(session));
+        Origin origin =
+                inOldStore(session -> Origin.read(session, afresh, move.design().slicing(), later));
+        Map<String, String> tables = new TreeMap<>(Group.rowDefinitions(origin.mapping()));
+        tables.keySet().removeAll(known.wholeRows().keySet());
+        List<LateRule> planned = LateRule.of(known);
+        List<Attachment> late = origin.cargo().atContract().stream()
+                .filter(rule -> tables.containsKey(rule.table())
+                        || (rule.kind() == Attachment.Kind.FOREIGN_KEY
+                                && planned.stream().noneMatch(each -> each.is(rule.relation(), rule.name()))))
+                .toList();
+        if (tables.isEmpty() && late.isEmpty()) {
+            return Optional.empty();
+        }
+        List<SequenceBlock> blocks = blocksOrRefusal(origin, tables);
+        TriggerGuard triggers = new TriggerGuard(of(origin.triggers().triggers(), tables));
+        String guard = triggers.guard();
+        return Optional.of(inspector.onShard(move.store(), 0, (session, _) -> {
+            Cargo cargo = lackedBy(session.begin("ISOLATION LEVEL REPEATABLE READ"), origin.cargo(), tables, blocks);
+            int release = (int) session.number("SELECT current_setting('server_version_num')::integer / 10000");
+            String create = Sql.script(List.of(
+                    sparingWhatIsThere(new Unpacker(session, release, origin, cargo, new Remarks()).statements()),
+                    new TriggerGuard(triggers.triggers().stream()
+                                    .filter(cargo.beforeCopy()::contains)
+                                    .toList())
+                            .guard(),
+                    Sql.lines(blocks, block -> block.onNewShard(0))));
+            Expansion.create(session, "", create);
+            List<String> objects =
+                    cargo.objects().stream().map(Definition::identity).toList();
+            return new Annex(
+                    Stamp.numberOf(request.earlier()) + 1,
+                    tables,
+                    objects,
+                    create,
+                    finishing(new Cargo(cargo.objects(), List.of(), List.of(), List.of(), late)),
+                    Sql.script(List.of(guard, Sql.lines(blocks, SequenceBlock::capOld))),
+                    Sql.script(List.of(triggers.restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
+                    blocks.stream().map(SequenceBlock::afterRemoval).toList(),
+                    facts.stream()
+                            .filter(fact -> objects.contains(fact.holder()))
+                            .toList());
+        }));
+    }
+
+    private List<SequenceBlock> blocksOrRefusal(Origin origin, Map<String, String> tables) {
+        if (!inOldStore(session -> session.isTrue(names.scope().render("shard/annexes#is_authority")))) {
+            throw ProblemException.refused(
+                    "cannot_amend",
+                    "a new table or foreign key is carried only while the old store serves",
+                    "run rollback, then amend and cutover");
+        }
+        Refusals refusals = new Refusals();
+        List<MappedTable> gained = origin.mapping().tables().stream()
+                .filter(table -> tables.containsKey(table.name()))
+                .toList();
+        long rows = inOldStore(session -> gained.stream()
+                .mapToLong(table -> session.number(
+                        "SELECT count(*) FROM (SELECT FROM %s LIMIT %d) t".formatted(table.name(), MOST_ROWS + 1)))
+                .sum());
+        if (rows > MOST_ROWS) {
+            refusals.add(
+                    "cannot_amend",
+                    "the new tables hold more than " + MOST_ROWS
+                            + " rows, and writers would wait while those were listed",
+                    "run rollback --all, and start again");
+        }
+        Surroundings.compareDatabases(
+                Surroundings.ofEveryShard(inspector, request.store(), names, ReadSettings.by(List.of())),
+                Surroundings.ofEveryShard(inspector, move.store(), names, ReadSettings.by(List.of())),
+                origin.sortedKeys(),
+                refusals,
+                new Remarks());
+        List<SequenceBlock> blocks = origin.sequences().stream()
+                .filter(sequence -> !tables.isEmpty() && !known.sequenceNames().contains(sequence.name()))
+                .flatMap(sequence -> SequenceBlock.above(List.of(sequence), 1, false, refusals).stream())
+                .toList();
+        refusals.throwIfAny();
+        return blocks;
+    }
+
+    /** A new table starts empty, so it has all its indexes at once. */
+    private Cargo lackedBy(Session session, Cargo whole, Map<String, String> tables, List<SequenceBlock> blocks) {
+        List<String> sequences = blocks.stream().map(SequenceBlock::name).toList();
+        List<Attachment> attachments = of(
+                Stream.concat(whole.beforeCopy().stream(), whole.afterCopy().stream())
+                        .toList(),
+                tables);
+        List<String> needed = inOldStore(old -> neededBy(old.begin(""), tables, attachments));
+        Definitions here = new Definitions(session, List.of(), List.of());
+        List<Definition> objects = whole.objects().stream()
+                .filter(object -> tables.containsKey(object.identity())
+                        || sequences.contains(object.identity())
+                        || (needed.contains(object.identity())
+                                && here.namesake(object).isEmpty()))
+                .toList();
+        here.restoreSearchPath();
+        return new Cargo(
+                objects,
+                whole.ownerships().stream()
+                        .filter(statement -> sequences.stream().anyMatch(name -> statement.contains(" " + name + " ")))
+                        .toList(),
+                attachments,
+                List.of(),
+                List.of());
+    }
+
+    private List<String> neededBy(Session old, Map<String, String> tables, List<Attachment> attachments) {
+        Definitions definitions = new Definitions(old, List.copyOf(tables.keySet()), List.of());
+        List<Definition> roots = Stream.concat(
+                        tables.keySet().stream()
+                                .flatMap(table -> definitions.withPartitions(table).stream())
+                                .map(definitions::ofTable),
+                        attachments.stream().flatMap(each -> definitions.of(each.needs()).stream()))
+                .toList();
+        return definitions.closure(roots).stream().map(Definition::identity).toList();
+    }
+
+    private String finishing(Cargo cargo) {
+        return inOldStore(session -> {
+            session.begin("").execute("SET LOCAL search_path = ''");
+            return new Finishing(session, cargo).rulesAsTheyWere(names);
+        });
+    }
+
+    private static List<Attachment> of(List<Attachment> attachments, Map<String, String> tables) {
+        return attachments.stream()
+                .filter(each -> tables.containsKey(each.table()))
+                .toList();
+    }
+
+    /** A store that is made afresh gets the types of every amendment's columns first. */
+    private static String sparingWhatIsThere(String script) {
+        return Sql.lines(SqlText.statements(script), lexemes -> {
+            String statement = script.substring(
+                            lexemes.getFirst().start(), lexemes.getLast().end()) + ";";
+            return MAKES_WHAT_A_COLUMN_MAY_NEED.matcher(statement).lookingAt()
+                    ? "DO "
+                            + Sql.literal(
+                                    new Scope().with("statement", statement).render("shard/annexes#unless_there")) + ";"
+                    : statement;
+        });
+    }
+
+    private <T> T inOldStore(Function<Session, T> work) {
+        return inspector.onShard(request.store(), 0, (session, _) -> work.apply(session));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
+import dev.switchback.stores.postgres.catalog.Group;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Annex;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A server's part in the {@link Annex}es of a group's move. For any other dataset all of this is empty. */
+record Annexes(Site site, Installed installed, @Nullable Move move) {
+    private static final String TEMPLATES = "shard/annexes#";
+
+    private Alteration alteration() {
+        return Alteration.of(move == null ? null : move.amendment());
+    }
+
+    /** Those whose tables its functions have yet to know. */
+    private List<Annex> due() {
+        return alteration().annexes().stream()
+                .filter(annex -> !installed.tables().containsAll(annex.tables()))
+                .toList();
+    }
+
+    List<String> tables() {
+        return due().stream().flatMap(annex -> annex.tables().stream()).toList();
+    }
+
+    List<String> sequences() {
+        return due().stream()
+                .flatMap(annex -> annex.sequences().stream())
+                .map(Transplant.Sequence::name)
+                .toList();
+    }
+
+    /** Gives the new store the tables. Nothing writes them until its functions are replaced. */
+    void create() {
+        if (move == null || move.isOld()) {
+            return;
+        }
+        for (Annex annex : due()) {
+            site.step(List.of(), Site.LockMode.WRITERS, session -> {
+                if (site.beginFrom(installed, session, "REPEATABLE READ")
+                        && !session.hasRelation(annex.tables().getFirst())) {
+                    CatalogChange made = CatalogChange.of(session, "the group's new tables", "", annex.create());
+                    session.commit(site.names()
+                            .scope()
+                            .with("objects", Sql.literal(Json.text(made.objects())))
+                            .render(TEMPLATES + "note_objects"));
+                }
+            });
+        }
+    }
+
+    /** The changes that are not of the new tables. */
+    Changes.Found others(Changes.Found changes) {
+        return changes.without(tables()::contains);
+    }
+
+    /** Between making the next functions and locking the tables. */
+    void prepare(Session session, Blueprint blueprint) {
+        if (!due().isEmpty()) {
+            Scope scope = scopeOf(blueprint)
+                    .with(
+                            "planned",
+                            Sql.literal(Json.text(due().stream()
+                                    .flatMap(annex -> annex.definitions().stream())
+                                    .toList())));
+            blueprint.tables().forEach(this::requireAsPlanned);
+            session.execute(scope.render(TEMPLATES + "agree") + "\n" + scope.render(TEMPLATES + "begin_owing"));
+        }
+    }
+
+    /** Under the lock, before the functions are put in place. */
+    String statements(Blueprint blueprint) {
+        if (move == null || alteration().annexes().isEmpty()) {
+            return "";
+        }
+        Scope scope = scopeOf(blueprint);
+        return Sql.script(List.of(
+                scope.fill("COMMENT ON TABLE ${move}.move IS ") + Sql.literal(Json.text(move.transplant())) + ";",
+                move.isOld() && !due().isEmpty()
+                        ? Sql.lines(due(), Annex::guardOld) + "\n" + scope.render(TEMPLATES + "owe")
+                        : ""));
+    }
+
+    private void requireAsPlanned(MappedTable table) {
+        List<String> addedSince = alteration().columns().stream()
+                .filter(added -> added.table().equals(table.name()))
+                .map(added -> added.column().name())
+                .toList();
+        for (Annex annex : due()) {
+            String planned = annex.wholeRows().get(table.name());
+            if (planned != null && !planned.equals(Group.rowDefinition(table, addedSince))) {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        table.name() + " does not have the columns that amend saw",
+                        "give it those, or run rollback --all and start again");
+            }
+        }
+    }
+
+    private Scope scopeOf(Blueprint blueprint) {
+        return blueprint
+                .scope()
+                .with("tables", Sql.textArray(tables()))
+                .with(
+                        "objects",
+                        Sql.textArray(due().stream()
+                                .flatMap(annex -> annex.objects().stream())
+                                .toList()));
+    }
+}

@@ -1,0 +1,27 @@
+-- Taking new tables into a moving group.
+
+-- name: is_authority
+SELECT bool_and(authority) FROM ${move}.fences
+
+-- name: unless_there
+BEGIN ${statement} EXCEPTION WHEN duplicate_object OR duplicate_schema THEN NULL; END
+
+-- name: note_objects
+UPDATE ${move}.move SET objects = objects || ${objects}::jsonb;
+
+-- name: agree
+-- The old store's definitions as amend saw them, so that a later change shows. The new store's were made from those.
+DELETE FROM ${code}.agreed WHERE holder = ANY (${objects}) AND kind NOT IN ('column', 'blind spots');
+INSERT INTO ${code}.agreed
+SELECT * FROM json_populate_recordset(NULL::${code}.fact, ${planned}) WHERE ${isOld}
+UNION ALL
+SELECT * FROM ${code}.facts()
+WHERE NOT ${isOld} AND holder = ANY (${objects}) AND kind NOT IN ('column', 'blind spots') AND definition IS NOT NULL;
+
+-- name: begin_owing
+CREATE TABLE IF NOT EXISTS ${oldCode}.owed (${keyDefinition}, PRIMARY KEY (${keyNames}));
+
+-- name: owe
+-- No trigger has seen these rows.
+INSERT INTO ${oldCode}.owed
+SELECT k.* FROM unnest(${tables}) name, ${code}.keys_where(name, 'true') k ON CONFLICT DO NOTHING;

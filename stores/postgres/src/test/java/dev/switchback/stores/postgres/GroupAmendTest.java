@@ -1,0 +1,112 @@
+package dev.switchback.stores.postgres;
+
+import static dev.switchback.stores.postgres.GroupTest.SHOP;
+import static dev.switchback.stores.postgres.GroupTest.assertEqual;
+import static dev.switchback.stores.postgres.GroupTest.served;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An application's own migrations, while its group moves. */
+class GroupAmendTest {
+    private static final String MIGRATION = """
+            CREATE TYPE size AS ENUM ('s', 'l');
+            CREATE TABLE badge (id bigserial PRIMARY KEY, person int REFERENCES person ON DELETE CASCADE, size size);
+            GRANT USAGE ON SEQUENCE badge_id_seq TO PUBLIC;
+            CREATE INDEX ON badge (person);
+            CREATE TABLE visit (at date, mood mood);
+            CREATE TRIGGER note AFTER INSERT ON visit FOR EACH ROW EXECUTE FUNCTION note();
+            ALTER TABLE team ADD badge bigint REFERENCES badge ON DELETE SET NULL, ADD size size NOT NULL DEFAULT 's';
+            CREATE INDEX ON team (badge);
+            CREATE VIEW worn AS SELECT t.size FROM team t JOIN badge b ON b.id = t.badge;
+            ALTER TABLE sale ADD rate int NOT NULL DEFAULT 1, ADD token uuid DEFAULT gen_random_uuid();
+            ALTER TABLE sale ALTER rate DROP DEFAULT;
+            ALTER TABLE history ADD who text""";
+    private static final String WRITES = """
+            INSERT INTO badge (person, size) SELECT id, 'l' FROM person WHERE id < 10;
+            INSERT INTO visit VALUES ('2025-01-01', 'glad'), ('2025-01-01', 'glad');
+            UPDATE team SET badge = id, size = 'l' WHERE id < 3;
+            UPDATE sale SET rate = rate + 1 WHERE amount = 2;
+            UPDATE history SET who = 'ann' WHERE ctid = (SELECT min(ctid) FROM history)""";
+    private static final String RULES = """
+            SELECT conname::text FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+            UNION SELECT indexname FROM pg_indexes WHERE schemaname = 'public' AND indexname !~ '^switchback' ORDER BY 1""";
+
+    @Test
+    void oneAmendCarriesNewTablesColumnsKeysAndIndexes() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill()) {
+            rig.old.alter(MIGRATION);
+            served(rig, WRITES);
+            assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("gained the column");
+
+            assertThatThrownBy(() -> rig.old.alter("DROP TABLE unused CASCADE"))
+                    .hasMessageContaining("until_the_migration_ends");
+
+            assertThat(rig.amend().faults()).isEmpty();
+            assertEqual(rig);
+
+            rig.cutOver();
+            served(rig, WRITES);
+            served(rig, "DELETE FROM person WHERE id = 1");
+            assertEqual(rig);
+            rig.rollBack();
+            served(rig, WRITES.replace("badge = id", "badge = id + 1"));
+            assertEqual(rig);
+
+            List<String> rules = rig.old.texts(RULES);
+            rig.verify().cutOver().contract();
+            assertThat(rig.next.getFirst().texts(RULES)).containsExactlyInAnyOrderElementsOf(rules);
+        }
+    }
+
+    @Test
+    void aNewStoreThatLostItsDiskGetsThemAgainAndARemovalTakesThemAway() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP)) {
+            rig.next.add(Database.newStore());
+            Database.Backup empty = rig.next.getFirst().backUp();
+            rig.start().fill().old.alter(MIGRATION);
+            served(rig, WRITES);
+            rig.amend();
+
+            assertThat(rig.restore(empty).verify().faults()).isEmpty();
+            assertEqual(rig);
+
+            rig.remove();
+            assertThat(rig.old.texts("SELECT max_value FROM pg_sequences WHERE sequencename = 'badge_id_seq'"))
+                    .containsExactly(Long.toString(Long.MAX_VALUE));
+        }
+    }
+
+    @Test
+    void afterCutoverAMigrationIsRefusedAndChangesNothing() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill().cutOver()) {
+            List<String> schema = rig.next.getFirst().schema();
+            for (String change : List.of(
+                    "CREATE TABLE more (id int)",
+                    "ALTER TABLE team ADD motto text; INSERT INTO unused VALUES (1)",
+                    "CREATE INDEX ON team (lead); INSERT INTO unused VALUES (1)")) {
+                try (HeldSession session = rig.begin(rig.next.getFirst().connectOwner(), change)) {
+                    assertThatThrownBy(session::commit).hasMessageContaining("schema may not change");
+                }
+            }
+            assertThat(rig.next.getFirst().schema()).isEqualTo(schema);
+            served(rig, "CREATE TEMP TABLE scratch AS SELECT 1; INSERT INTO unused TABLE scratch");
+            assertEqual(rig);
+        }
+    }
+
+    @Test
+    void aTableThatIsMadeAfterAdoptionMovesToo() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP)) {
+            rig.old.alter(MIGRATION + "; DROP TABLE unused; ALTER TABLE sale RENAME id TO number");
+            rig.old.write(WRITES + "; UPDATE sale SET amount = 0 WHERE number = 1");
+
+            assertThat(rig.start().fill().faults()).isEmpty();
+            served(rig, WRITES);
+            assertEqual(rig);
+        }
+    }
+}
