@@ -29,6 +29,9 @@ final class Packer {
             "The new store gets the foreign keys at contract. Until then the old store"
                     + " enforces them, so after cutover a violation shows at COMMIT.";
 
+    /** A concurrent build waits for every older transaction, which for a small table takes far longer than its rows do. */
+    private static final long FEW_ROWS = 100_000;
+
     private final Definitions definitions;
     private final Map<String, MappedTable> moved = new LinkedHashMap<>();
     private final List<String> views;
@@ -198,6 +201,7 @@ final class Packer {
         if (!index.valid()) {
             leave(index, "is invalid, because its build failed or is still running");
         } else if (index.kind() == Attachment.Kind.UNIQUE
+                || (ofAGroup && Objects.requireNonNull(moved.get(index.table())).table().rows() < FEW_ROWS)
                 || (!ofAGroup
                         && index.findsRowsBy(key)
                         && beforeCopy.stream()
