@@ -54,12 +54,14 @@ class AmendIT {
             assertThat(refused("amend").get("no_round_trip").message()).contains("pay_periods.bonus");
             String amended = plan().replace("gross numeric)", "gross numeric, bonus numeric)")
                     .replace(
-                            "jsonb_build_object('period', period, 'gross', gross)",
-                            "jsonb_strip_nulls(jsonb_build_object('period', period, 'gross', gross, 'bonus', bonus))");
+                            "SELECT p FROM (SELECT period, gross",
+                            "SELECT jsonb_strip_nulls(to_jsonb(p)) FROM (SELECT period, gross, bonus");
             assertThat(refused(
                                     "amend",
                                     "--plan",
-                                    cluster.file("wrong.yaml", amended.replace("'gross', gross", "'gross', gross * 2")))
+                                    cluster.file(
+                                            "wrong.yaml",
+                                            amended.replace("period, gross,", "period, gross * 2 AS gross,")))
                             .get("no_round_trip")
                             .message())
                     .contains("read differently");

@@ -86,7 +86,7 @@ class GatesIT extends QuillmarkScenario {
         List<String> schemas = cluster.schemas();
         ClusterStatus.DatasetStatus dataset = cluster.status().datasets().getFirst();
         String dropsAField = plan().replace("SELECT e.id, e.name,", "SELECT e.id,");
-        String losesThePay = plan().replace("'gross', gross", "'gross', 0");
+        String losesThePay = plan().replace("SELECT period, gross", "SELECT period, 0 AS gross");
         String keepsAColumnOfItsOwn = plan().replace("gross numeric NOT NULL,", "gross numeric NOT NULL, note text,");
 
         for (String lossy : List.of(dropsAField, losesThePay, keepsAColumnOfItsOwn)) {
