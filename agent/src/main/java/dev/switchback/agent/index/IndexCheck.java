@@ -7,6 +7,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Listed;
 import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,7 +52,8 @@ final class IndexCheck implements AutoCloseable {
                 },
                 Feed.Stamp::key,
                 this::findInIndex);
-        this.scan = index.store().scan(layout, shard, index.slicing().shards(), since);
+        this.scan = index.store()
+                .scanWithDigests(layout, shard, index.slicing().shards(), since, this::hasOnlySmallDocuments);
         this.comparison = new IndexComparison(index, layout, scan, suspects);
     }
 
@@ -94,6 +96,25 @@ final class IndexCheck implements AutoCloseable {
         scan.close();
     }
 
+    private boolean hasOnlySmallDocuments() {
+        return layout.design().adopted() == null
+                && IntStream.range(0, index.slicing().shards())
+                        .allMatch(each ->
+                                index.feed(each).verification(layout.id()).hasOnlySmallDocuments());
+    }
+
+    private List<Listed> nextPage() {
+        try {
+            return scan.next();
+        } catch (StoreException e) {
+            // Someone else has written large documents. The scan begins again, and reads none in its pages.
+            if (e.code().equals(StoreException.TOO_LARGE)) {
+                index.feed(shard).verification(layout.id()).noteLargeDocument();
+            }
+            throw e;
+        }
+    }
+
     private void findInIndex(List<Feed.Stamp> stamps) {
         IndexComparison.atOtherVersions(index, layout, shard, stamps, others -> suspects.examine(shard, others));
     }
@@ -112,7 +133,7 @@ final class IndexCheck implements AutoCloseable {
 
     private List<Listed> take(int size) {
         while (true) {
-            boolean more = !holds(size) && keep(scan.next());
+            boolean more = !holds(size) && keep(nextPage());
             if (!more) {
                 return takeHeld(size);
             }

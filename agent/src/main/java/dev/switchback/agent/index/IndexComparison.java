@@ -7,6 +7,7 @@ import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Listed;
 import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -48,7 +50,9 @@ record IndexComparison(
                 documents.stream().map(Listed::id).filter(Documents::isDigest).toList());
         unclaimed.addAll(digested.keys().keySet());
         unclaimed.addAll(digested.strangers());
+        Map<String, UUID> held = HashMap.newHashMap(documents.size());
         for (Listed document : documents) {
+            held.compute(document.id(), (_, _) -> document.digest());
             if (!Documents.isDigest(document.id())) {
                 unclaimed.add(document.id());
             }
@@ -62,8 +66,14 @@ record IndexComparison(
             List<Feed.Entry> listed = batch.stream()
                     .filter(entry -> unclaimed.contains(Documents.idOf(entry.key())))
                     .toList();
+            List<Feed.Entry> unmatched = held.isEmpty()
+                    ? listed
+                    : listed.stream()
+                            .filter(entry ->
+                                    !Listed.digestOf(entry.source()).equals(held.get(Documents.idOf(entry.key()))))
+                            .toList();
             List<Feed.Entry> others =
-                    List.copyOf(IndexSuspects.mismatches(listed, scan::read).keySet());
+                    List.copyOf(IndexSuspects.mismatches(unmatched, scan::read).keySet());
             if (!others.isEmpty()) {
                 suspects.examine(owner, others);
             }

@@ -174,6 +174,11 @@ public final class IndexCourier {
      * @return false if some met an outsider's version, and have been posted again above it
      */
     boolean send(List<Feed.Entry> entries) {
+        if (entries.stream()
+                .map(Feed.Entry::source)
+                .anyMatch(source -> source != null && source.length() > SearchStore.SMALL_DOCUMENT_CHARS)) {
+            feed.verification(layout.id()).noteLargeDocument();
+        }
         boolean beingAdopted =
                 layout.design().adopted() != null && index.orders().serving() == null;
         return write(beingAdopted ? sparing(entries) : entries, new HashMap<>());

@@ -7,10 +7,13 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * answer. All are safe to repeat, and none but {@link #create} can make an index.
  */
 public interface SearchStore {
+    /** A page of such documents is no danger to the cluster's memory, or to an agent's. */
+    int SMALL_DOCUMENT_CHARS = 4096;
 
     /**
      * One version of one document.
@@ -106,8 +111,12 @@ public interface SearchStore {
         UNKNOWN
     }
 
-    /** A document without its source, whose size nothing tells beforehand. */
-    record Listed(String id, long version) {}
+    /** A document without its source. It has that one's {@link #digestOf digest} if the scan came by it. */
+    record Listed(String id, long version, @Nullable UUID digest) {
+        public static UUID digestOf(@Nullable String source) {
+            return UUID.nameUUIDFromBytes(Objects.requireNonNullElse(source, "").getBytes(StandardCharsets.UTF_8));
+        }
+    }
 
     /** One slice of an index's documents, tombstones included. Several threads may read it at once. */
     interface Scan extends AutoCloseable {
@@ -201,6 +210,14 @@ public interface SearchStore {
      * @param since leaves out documents that have not been written since this mark, whose history must still hold
      */
     Scan scan(IndexLayout layout, int slice, int slices, @Nullable Mark since);
+
+    /**
+     * Like {@link #scan}, with digests, which spares most reads.
+     *
+     * @param areSmall whether all documents that have been written are {@link #SMALL_DOCUMENT_CHARS small}. If not, there are no digests.
+     *     If it is wrong, the scan may fail with {@link StoreException#TOO_LARGE}.
+     */
+    Scan scanWithDigests(IndexLayout layout, int slice, int slices, @Nullable Mark since, BooleanSupplier areSmall);
 
     /** Deletes documents whose ids can be no record's. */
     void delete(IndexLayout layout, List<String> ids);

@@ -10,6 +10,11 @@ public interface Verification {
     /** Turns on again any of our triggers that someone has turned off. */
     void armTriggers(LockAttempt attempt);
 
+    /** Comes before the layout is sent one of over {@link SearchStore#SMALL_DOCUMENT_CHARS}. */
+    void noteLargeDocument();
+
+    boolean hasOnlySmallDocuments();
+
     void beginRound(long round);
 
     /**

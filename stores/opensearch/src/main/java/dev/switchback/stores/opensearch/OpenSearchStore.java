@@ -146,7 +146,13 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Scan scan(IndexLayout layout, int slice, int slices, @Nullable Mark since) {
-        return new SlicedScan(cluster, primaries(layout), layout.concreteIndex(), slice, slices, since);
+        return scanWithDigests(layout, slice, slices, since, () -> false);
+    }
+
+    @Override
+    public Scan scanWithDigests(
+            IndexLayout layout, int slice, int slices, @Nullable Mark since, BooleanSupplier areSmall) {
+        return new SlicedScan(cluster, primaries(layout), layout.concreteIndex(), slice, slices, since, areSmall);
     }
 
     @Override

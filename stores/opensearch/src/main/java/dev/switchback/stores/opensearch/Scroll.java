@@ -3,12 +3,14 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The hits of one search, as they were at the last refresh, in the order in which they are stored. They have no sources, which could fill any page. */
+/** The hits of one search, as they were at the last refresh, in the order in which they are stored. They have sources only if it asks. */
 final class Scroll implements AutoCloseable {
     private static final Duration PAGE_LIMIT = Duration.ofSeconds(30);
+    private static final int MOST_PAGE_BYTES = 8 << 20;
 
     private final Cluster cluster;
     private final String index;
@@ -26,7 +28,7 @@ final class Scroll implements AutoCloseable {
         this.options = "&allow_partial_search_results=false" + Searches.AS_STORED + options;
         this.search = search.put("sort", "_doc")
                 .put("version", true)
-                .put("_source", false)
+                .put("_source", search.path("_source").asBoolean(false))
                 .put("track_total_hits", true);
     }
 
@@ -36,8 +38,7 @@ final class Scroll implements AutoCloseable {
             return List.of();
         }
         Call next = Call.post("/_search/scroll" + keeping(), handle()).onlyOnce();
-        List<Hit> hits =
-                total < 0 ? cluster.onAny(node -> hitsOf(open(node))) : hitsOf(cluster.send(next.within(PAGE_LIMIT)));
+        List<Hit> hits = total < 0 ? cluster.onAny(node -> hitsOf(open(node))) : hitsOf(page(cluster::send, next));
         seen += hits.size();
         if (hits.isEmpty() && seen != total) {
             throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
@@ -47,13 +48,22 @@ final class Scroll implements AutoCloseable {
 
     private Reply open(Node node) {
         while (true) {
-            Reply reply = node.send(Call.post(Call.path(index, "/_search" + keeping() + options), search)
-                    .within(PAGE_LIMIT));
+            Reply reply = page(node::send, Call.post(Call.path(index, "/_search" + keeping() + options), search));
             if (reply.isOk() || keptSeconds == 1 || !reply.text().contains("search.max_keep_alive")) {
                 return reply;
             }
             keptSeconds /= 2;
         }
+    }
+
+    private Reply page(Function<Call, Reply> sending, Call call) {
+        BoundedBody body = new BoundedBody(search.path("_source").asBoolean() ? MOST_PAGE_BYTES : Integer.MAX_VALUE);
+        Reply reply = sending.apply(call.within(PAGE_LIMIT).readBy(body));
+        if (body.wasDropped()) {
+            throw new StoreException(
+                    StoreException.Kind.REJECTED, StoreException.TOO_LARGE, "a page of the scan was too large", null);
+        }
+        return reply;
     }
 
     private String keeping() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class SlicedScan implements SearchStore.Scan {
     private static final int PAGES_PER_STRETCH = 10;
+    private static final int SOURCES_PER_PAGE = 1000;
 
     /** Over all slices. A node allows 500 by default. */
     private static final int MOST_OPEN_SCROLLS = 128;
@@ -33,14 +35,25 @@ final class SlicedScan implements SearchStore.Scan {
     private final Primaries primaries;
     private final String alias;
 
-    SlicedScan(Cluster cluster, Primaries primaries, String index, int slice, int slices, @Nullable Mark since) {
+    SlicedScan(
+            Cluster cluster,
+            Primaries primaries,
+            String index,
+            int slice,
+            int slices,
+            @Nullable Mark since,
+            BooleanSupplier areSmall) {
         this.primaries = primaries;
         this.alias = primaries.refresh();
         // Beside its index, the alias must exist, but its filter does not apply.
         String target = alias + "," + index;
         IndexShards shards = IndexShards.of(cluster, index);
+        // After the extents are known, so that it speaks for every document within them.
+        boolean sources = areSmall.getAsBoolean();
+        int pageSize = sources ? Math.min(SOURCES_PER_PAGE, shards.pageSize()) : shards.pageSize();
         for (int shard = slice % shards.count(); shard < shards.count(); shard += slices) {
-            ObjectNode search = Reply.JSON.createObjectNode().put("size", shards.pageSize());
+            ObjectNode search =
+                    Reply.JSON.createObjectNode().put("size", pageSize).put("_source", sources);
             int sharers = Math.max(1, Math.ceilDiv(slices - shard, shards.count()));
             if (sharers > 1) {
                 search.putObject("slice").put("id", slice / shards.count()).put("max", sharers);
@@ -48,7 +61,7 @@ final class SlicedScan implements SearchStore.Scan {
             long after = since != null && shard < since.sequences().size()
                     ? since.sequences().get(shard)
                     : -1;
-            long perStretch = (long) PAGES_PER_STRETCH * shards.pageSize() * sharers;
+            long perStretch = (long) PAGES_PER_STRETCH * pageSize * sharers;
             for (ObjectNode stretch : stretches(search, after, shards.extent(shard), perStretch)) {
                 unopened.add(new Scroll(
                         cluster,
@@ -61,17 +74,21 @@ final class SlicedScan implements SearchStore.Scan {
         readers = new Semaphore(Math.max(1, MOST_OPEN_SCROLLS / slices));
     }
 
-    /** The last has no end, so they cover the shard whatever its extent really is. */
+    /** The last has no end, so they cover the shard whatever its extent really is. It has no sources. */
     private static List<ObjectNode> stretches(
             ObjectNode search, long after, IndexShards.Extent extent, long documentsEach) {
-        long span = extent.lastSequence() - after;
-        long count = Math.max(1, Math.min(span, extent.documents()) / documentsEach);
+        long span = Math.max(0, extent.lastSequence() - after);
+        long count = Math.ceilDiv(Math.min(span, extent.documents()), documentsEach);
         List<ObjectNode> stretches = new ArrayList<>();
-        for (long i = 0; i < count; i++) {
+        long from = after;
+        for (long i = 0; i <= count; i++) {
             ObjectNode stretch = search.deepCopy();
-            ObjectNode range = stretch.withObject("/query/range/_seq_no").put("gt", after + span / count * i);
-            if (i < count - 1) {
-                range.put("lte", after + span / count * (i + 1));
+            ObjectNode range = stretch.withObject("/query/range/_seq_no").put("gt", from);
+            if (i < count) {
+                from += span / count;
+                range.put("lte", from);
+            } else {
+                stretch.put("_source", false);
             }
             stretches.add(stretch);
         }
@@ -88,7 +105,12 @@ final class SlicedScan implements SearchStore.Scan {
                         .stream().filter(hit -> !Witnesses.isWitness(hit.id())).toList();
                 if (!hits.isEmpty() || (resting.isEmpty() && unopened.isEmpty())) {
                     return hits.stream()
-                            .map(hit -> new Listed(hit.id(), hit.version()))
+                            .map(hit -> new Listed(
+                                    hit.id(),
+                                    hit.version(),
+                                    hit.source() == null
+                                            ? null
+                                            : Listed.digestOf(hit.document().source())))
                             .toList();
                 }
             }

@@ -116,6 +116,29 @@ class ReadingTest extends OnAServer {
     }
 
     @Test
+    void aScanGivesDigestsOfSmallDocumentsAndKeepsNoPageOfLargeOnes() {
+        IndexLayout layout = layout(building("digested", "{'max_result_window':4}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        store.write(layout, Doors.FIRST, many(80));
+        try (SearchStore.Scan scan = store.scanWithDigests(layout, 0, 1, null, () -> true)) {
+            assertThat(scan.next())
+                    .hasSize(4)
+                    .isSubsetOf(many(80).stream()
+                            .map(each -> new SearchStore.Listed(
+                                    each.id(), each.version(), SearchStore.Listed.digestOf(each.source())))
+                            .toList());
+        }
+
+        SearchStore.Mark mark = store.mark(layout);
+        store.write(layout, Doors.FIRST, List.of(document("large", 1, "{" + " ".repeat(9 << 20) + "}")));
+        store.write(layout, Doors.FIRST, many(80));
+        try (SearchStore.Scan scan = store.scanWithDigests(layout, 0, 1, mark, () -> true)) {
+            assertThat(failure(() -> rest(scan)).code()).isEqualTo("too_large");
+        }
+        assertThat(scanned(store, layout, 1, mark)).hasSize(81);
+    }
+
+    @Test
     void documentsThatAreRewrittenDuringAScanAreNotMissed() {
         IndexLayout layout = layout(building("rewritten", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,6 +197,23 @@ class FeedTest {
         Feed.Entry entry = feed.take(LAYOUT, 10).getFirst();
         assertThat(entry.source()).isEqualTo("{\"id\":3,\"no%thing\":null}");
         assertThat(entry.failure()).contains("division by zero");
+    }
+
+    @Test
+    void manyDocumentsComeFromOneQueryAsFarAsTheFirstMisfitAndAreTheSame() throws SQLException {
+        rig.database.write("INSERT INTO orders (id) SELECT generate_series(1001, 1100)");
+        Indexed.attach(feed, 1, "SELECT *, 100 % (id - 1090) AS rest FROM record WHERE id <> 1005 -- all", LAYOUT);
+        rig.database.write("UPDATE orders SET note = 'new' WHERE id = 1007; DELETE FROM orders WHERE id = 1009");
+        List<List<String>> keys = IntStream.rangeClosed(1001, 1100)
+                .mapToObj(id -> List.of("" + id))
+                .toList();
+        List<Feed.Entry> oneByOne = keys.stream()
+                .map(key -> feed.documents(LAYOUT, List.of(key)).entries().getFirst())
+                .toList();
+        assertThat(feed.documents(LAYOUT, keys)).isEqualTo(new Feed.Batch(oneByOne, 100, false));
+
+        rig.database.alter(rig.site().names().scope().fill("ALTER FUNCTION ${code}.load_shown RENAME TO unused"));
+        assertThat(feed.documents(LAYOUT, keys.subList(0, 80)).entries()).isEqualTo(oneByOne.subList(0, 80));
     }
 
     @Test

@@ -63,7 +63,9 @@ final class LayoutCode implements RecordCode {
                 .render("codegen/pass#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
-        parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
+        Scope showing = loading(old).with("shown", form.shown(false));
+        parts.add(showing.with("eachShown", Sql.literal(showing.render("codegen/record_form#each_shown")))
+                .render("codegen/record_form#load_shown"));
         parts.add(new ClockWordsInRecords(blueprint, this).functions());
         parts.add(new Effects(blueprint).functions());
         StoreCode storeOld = StoreCode.ofOld(blueprint, this);
@@ -320,11 +322,13 @@ final class LayoutCode implements RecordCode {
     }
 
     private String load(String side, Mapping mapping) {
+        return loading(mapping).with("side", side).render("codegen/layout#load");
+    }
+
+    private Scope loading(Mapping mapping) {
         // During a migration, no type can change.
-        return scope.with("side", side)
-                .with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
-                .with("loadOne", loadOne(pins.records(mapping)))
-                .render("codegen/layout#load");
+        return scope.with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
+                .with("loadOne", loadOne(pins.records(mapping)));
     }
 
     Scope scopeOf(MappedTable table) {

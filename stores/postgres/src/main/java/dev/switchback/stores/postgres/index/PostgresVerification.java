@@ -37,6 +37,21 @@ record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) impleme
     }
 
     @Override
+    public void noteLargeDocument() {
+        calls.upgradeOnce();
+        calls.promptly(site.names().scope().render("index/feed_rounds#note_large_document"), _ -> true, layout.value());
+    }
+
+    @Override
+    public boolean hasOnlySmallDocuments() {
+        return !calls.patiently(
+                        site.names().scope().render("index/feed_rounds#has_only_small_documents"),
+                        _ -> true,
+                        layout.value())
+                .isEmpty();
+    }
+
+    @Override
     public void beginRound(long round) {
         calls.patiently("SELECT ${feed}.begin_round(?, ?)", _ -> true, layout.value(), round);
     }

@@ -51,13 +51,13 @@ public final class FeedFormat {
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
         if (!session.isTrue(names.scope().render("index/feed_batches#are_there"))) {
-            Scope scope = Keys.installed(session, names, site.slicing()).scope();
-            session.execute(scope.with("pinned", Blueprint.PINNED)
-                    .with(
-                            "salvage",
-                            scope.with("pinned", Blueprint.PINNED)
-                                    .with("queryOfP", scope.render("codegen/reach#query_of_p"))
-                                    .render("index/feed_salvage#functions"))
+            Keys keys = Keys.installed(session, names, site.slicing());
+            Scope scope = keys.scope()
+                    .with("pinned", Blueprint.PINNED)
+                    .with("queryOfP", keys.scope().render("codegen/reach#query_of_p"));
+            session.execute(scope.with("salvage", scope.render("index/feed_salvage#functions"))
+                    .with("oneSpelling", keys.haveOneSpelling())
+                    .with("stream", Sql.literal(stream(scope)))
                     .with("batchBytes", Parcels.BYTES)
                     .with("waiting", scope.render("index/feed_writes#waiting"))
                     .render("index/feed_batches#add_if_missing"));
@@ -67,6 +67,15 @@ public final class FeedFormat {
     /** Adds the statements that the feed's functions share with other passes. */
     public static Scope withPasses(Scope scope) {
         return PassCode.ofIndex(scope, "_layout").withStatements("round = _round");
+    }
+
+    /** For {@code format}, which is given the layout's query and that of a record. */
+    private static String stream(Scope scope) {
+        return scope.with(
+                        "document",
+                        scope.with("record", "_w._record").with("query", "%1$s").render("index/feed#document"))
+                .with("eachShown", "%2$s")
+                .render("index/feed_batches#stream");
     }
 
     private static String writes(Scope scope, Keys keys) {

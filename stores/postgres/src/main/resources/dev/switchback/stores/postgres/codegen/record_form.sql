@@ -20,6 +20,13 @@ BEGIN
   RETURN ARRAY(SELECT CASE WHEN r.${firstKeyField} IS NOT NULL THEN ROW(${shown})::${code}.shown END FROM unnest(${code}.load_old(_keys)) r);
 END $switchback$;
 
+-- The same as a query's text, for a caller that takes one record at a time.
+CREATE FUNCTION ${code}.each_shown() RETURNS text LANGUAGE sql STABLE RETURN ${eachShown};
+
+-- name: each_shown
+SELECT CASE WHEN r.${firstKeyField} IS NOT NULL THEN ROW(${shown})::${code}.shown END AS _record
+FROM (SELECT ${loadOne} AS _loaded WHERE ${typesHold} OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r
+
 -- name: point_indexes_at_shown
 -- An index's functions outlast ours, and those of an earlier release take load_old to give jsonb.
 DO $switchback$

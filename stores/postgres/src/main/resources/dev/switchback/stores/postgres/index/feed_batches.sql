@@ -7,23 +7,57 @@ BEGIN
 PERFORM set_config('lock_timeout', '2s', true);
 PERFORM FROM ${feed}.format FOR UPDATE;
 
+-- A layout's query, from its own function, whose settings then hold until the transaction ends.
+CREATE OR REPLACE FUNCTION ${feed}.use_query_of(_layout bigint) RETURNS text LANGUAGE plpgsql STABLE AS $batches$
+DECLARE
+  p record;
+BEGIN
+  SELECT prosrc, proconfig INTO p FROM pg_proc WHERE oid = format('%s.documents_%s', ${feedName}, _layout)::regproc;
+  PERFORM set_config(split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), true)
+  FROM unnest(p.proconfig) setting;
+  RETURN ${queryOfP};
+END $batches$;
+
 ${salvage}
 
 -- The documents of the first of these keys. Each row says how many keys have been passed, how many were asked for, and the bytes so far.
--- A _size of -1 takes the keys as they are spelled. The records are measured first, since the server must hold them too.
+-- A _size of -1 takes the keys as they are spelled.
 CREATE OR REPLACE FUNCTION ${feed}.batch_of_keys(_layout bigint, _parts text[], _size integer DEFAULT 0)
 RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer, bytes bigint) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _fitting integer;
   _step integer := 1;
+  _stream refcursor;
+  _query text;
 BEGIN
   asked := cardinality(_parts) / ${keyWidth};
   passed := 0;
   bytes := 0;
+  -- One query gives them one by one, so nothing need be measured first. For a few, planning it would cost more.
+  IF asked >= 64 AND ${oneSpelling} AND getdatabaseencoding() = 'UTF8' THEN
+    BEGIN
+      _query := ${feed}.use_query_of(_layout);
+      OPEN _stream NO SCROLL FOR EXECUTE format(${stream}, _query, ${code}.each_shown()) USING ${code}.keys_of(_parts);
+      WHILE bytes <= ${batchBytes} LOOP
+        FETCH _stream INTO entry;
+        EXIT WHEN NOT FOUND;
+        passed := passed + 1;
+        bytes := bytes + coalesce(octet_length(entry.source), 0);
+        RETURN NEXT;
+      END LOOP;
+      CLOSE _stream;
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      RAISE;
+    WHEN OTHERS OR assert_failure THEN
+      NULL; -- The layout's own function finds out whose fault it is.
+    END;
+  END IF;
+  -- That function holds all its records at once, so they are measured first.
   IF asked > 1 THEN
     BEGIN
-      _fitting := ${code}.fitting(${code}.keys_of(_parts), ${batchBytes});
+      _fitting := passed + ${code}.fitting(${code}.keys_of(_parts[passed * ${keyWidth} + 1:]), ${batchBytes});
     EXCEPTION WHEN lock_not_available THEN
       RAISE;
     WHEN OTHERS THEN
@@ -75,8 +109,14 @@ BEGIN
 END $batches$;
 END $adding$
 
+-- name: stream
+SELECT ARRAY[${keyAsParts}], coalesce(_v.epoch, 0), coalesce(_v.counter, 0),
+       CASE WHEN num_nonnulls(_w._record) > 0 THEN ${document} END, NULL::text
+FROM unnest($1) k CROSS JOIN LATERAL (${eachShown} OFFSET 0) _w
+LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true
+
 -- name: are_there
-SELECT to_regproc(${feedName} || '.salvage') IS NOT NULL
+SELECT to_regproc(${feedName} || '.use_query_of') IS NOT NULL
 
 -- name: read
 -- In one statement, so that no document is older than its door.

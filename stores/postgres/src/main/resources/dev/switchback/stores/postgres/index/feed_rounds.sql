@@ -95,3 +95,9 @@ WHERE void_round < round AND EXISTS (SELECT FROM ${feed}.triggers t WHERE NOT t.
 
 -- name: disarmed
 SELECT on_table::text AS table, format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I;', on_table, name) AS arm FROM ${feed}.triggers WHERE NOT armed
+
+-- name: note_large_document
+UPDATE ${feed}.layouts SET has_large_document = true WHERE layout = ? AND NOT has_large_document RETURNING 1
+
+-- name: has_only_small_documents
+SELECT 1 FROM ${feed}.layouts WHERE layout = ? AND NOT has_large_document

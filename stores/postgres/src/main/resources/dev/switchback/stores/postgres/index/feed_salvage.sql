@@ -5,15 +5,12 @@
 CREATE OR REPLACE FUNCTION ${feed}.salvage(_layout bigint, _key text[]) RETURNS text
 LANGUAGE plpgsql STABLE ${pinned} AS $salvage$
 DECLARE
-  _p record;
-  _made text;
+  _query text := ${feed}.use_query_of(_layout);
 BEGIN
-  SELECT ${queryOfP} AS query, proconfig, substring(prosrc FROM '.*\.(load_\w+)\(_keys\)') AS loader INTO _p
-  FROM pg_proc p WHERE oid = format('%s.documents_%s', ${feedName}, _layout)::regproc;
-  PERFORM set_config(split_part(setting, '=', 1), substring(setting FROM '=(.*)'), true) FROM unnest(_p.proconfig) setting;
-  EXECUTE format('SELECT %1$s.salvage_from($1, (%2$s.%3$s(%2$s.keys_of($2)))[1])', ${feedName}, ${codeName}, _p.loader)
-  INTO _made USING _p.query, _key;
-  RETURN _made;
+  IF to_regproc(${codeName} || '.load_shown') IS NULL THEN
+    RETURN ${feed}.salvage_from(_query, (${code}.load_old(${code}.keys_of(_key)))[1]);
+  END IF;
+  RETURN ${feed}.salvage_from(_query, (${code}.load_shown(${code}.keys_of(_key)))[1]);
 END $salvage$;
 
 -- The first value of a query over a record, in an array. Null if the query fails on this record.

@@ -104,6 +104,9 @@ DO $upgrade$ BEGIN
   PERFORM set_config('lock_timeout', '2s', true);
   UPDATE ${feed}.format SET format = 5 WHERE format = 4;
   IF FOUND THEN
+    -- Whether it may have been sent a document that is too large for a page of a scan. Of an earlier layout nobody knows.
+    ALTER TABLE ${feed}.layouts ADD IF NOT EXISTS has_large_document boolean NOT NULL DEFAULT true;
+    ALTER TABLE ${feed}.layouts ALTER has_large_document SET DEFAULT false;
     ${sourceFunction}
   END IF;
 END $upgrade$;
