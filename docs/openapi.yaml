@@ -72,6 +72,7 @@ paths:
       parameters:
         - {name: index, in: path, required: true, schema: {type: string}}
         - {name: consistency, in: query, schema: {const: eventual}, description: Skips the wait for a refresh.}
+        - {name: bookmark, in: query, schema: {type: string}, description: "A write's Switchback-Bookmark. The search need show no later write."}
         - {name: layout, in: query, schema: {type: string}, description: Searches the layout that this migration added.}
       requestBody: {$ref: "#/components/requestBodies/Object"}
       responses:

@@ -375,7 +375,7 @@
 - name: search-refresh
   rule: A search waits for a refresh
   file: agent/index/Searches.java
-  text: '!request.eventual() && !shared.cover(arrived)'
+  text: '!request.eventual() && !shared.suffice(request, arrived)'
   replacement: 'false'
   test: lab SearchSwitchIT#noRequestFailsAcrossSwitchesAndTheAliasFollowsEach
 - name: search-drain

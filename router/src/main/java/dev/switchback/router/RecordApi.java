@@ -5,6 +5,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.search.Bookmark;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
@@ -88,7 +89,11 @@ final class RecordApi implements Handler<HttpServerRequest> {
         String path = Objects.requireNonNullElse(request.path(), "");
         Optional<Target> target = Target.parse(path);
         if (target.isPresent()) {
-            return serveRecords(request, target.get(), share);
+            Future<Buffer> reply = serveRecords(request, target.get(), share);
+            return isRead(request)
+                    ? reply
+                    : reply.andThen(_ -> request.response()
+                            .putHeader(Bookmark.HEADER, Bookmarks.next().toString()));
         }
         return SearchExchange.indexIn(path)
                 .map(index -> search(request, index, share))

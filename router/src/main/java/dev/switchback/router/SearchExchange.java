@@ -1,6 +1,7 @@
 package dev.switchback.router;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.Bookmark;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import io.vertx.core.MultiMap;
@@ -38,7 +39,17 @@ final class SearchExchange {
                     "consistency can only be 'eventual'; leave it out to see every acknowledged write");
         }
         String layout = parameters.remove("layout");
-        return new SearchRequest(index, parameters, JsonBody.decode(body), consistency != null, layout);
+        Bookmark after = Optional.ofNullable(parameters.remove("bookmark"))
+                .map(SearchExchange::bookmark)
+                .orElse(null);
+        return new SearchRequest(
+                index, parameters, JsonBody.decode(body), consistency != null, layout, after, Bookmarks.next());
+    }
+
+    private static Bookmark bookmark(String text) {
+        return Bookmark.parse(text)
+                .orElseThrow(() -> new ProblemException(
+                        400, "bad_parameter", "bookmark must be the " + Bookmark.HEADER + " of a write's reply"));
     }
 
     static Buffer reply(SearchReply reply, HttpServerResponse response) {

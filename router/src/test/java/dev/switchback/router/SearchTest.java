@@ -33,6 +33,7 @@ class SearchTest extends RouterFixture {
         HttpResponse<String> refused = get(SEARCH + "?consistency=eventual&layout=v2");
 
         assertThat(agent.searches)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("sent")
                 .containsExactly(
                         new SearchRequest("staff", Map.of("size", "3", "q", "a;b é", "pretty", ""), query, false, null),
                         new SearchRequest("staff", Map.of(), "", true, "v2"));

@@ -2,7 +2,9 @@ package dev.switchback.agent.index;
 
 import dev.switchback.agent.traffic.Rounds;
 import dev.switchback.protocol.Done;
+import dev.switchback.protocol.search.Bookmark;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
 import java.util.Optional;
@@ -24,6 +26,8 @@ final class Refreshes {
     private final IndexLayout layout;
     private final Runnable drain;
     private final Rounds<Done> rounds;
+    private final HeardBookmarks heard = new HeardBookmarks();
+    private HeardBookmarks heardBeforeLatest = new HeardBookmarks();
 
     /** When the latest began, of those that have succeeded. */
     private @Nullable Long latestBeganNanos;
@@ -42,6 +46,14 @@ final class Refreshes {
         return latestBeganNanos != null && latestBeganNanos - nanos > 0;
     }
 
+    /** Whether a search that came at that time would see all that it needs. */
+    synchronized boolean suffice(SearchRequest request, long arrivedNanos) {
+        Optional.ofNullable(request.sent()).ifPresent(heard::note);
+        // A layout that does not serve may have been refreshed before the end of its copy.
+        Bookmark after = request.layout() == null ? request.after() : null;
+        return cover(arrivedNanos) || (after != null && heardBeforeLatest.include(after));
+    }
+
     /** A refresh at the bounded rate, shared with all who wait. It fails only by timing out. */
     CompletableFuture<Done> next(Duration patience) {
         return rounds.next(patience);
@@ -50,12 +62,14 @@ final class Refreshes {
     /** Gives the time that it took of the cluster, without the wait for the shards. */
     Duration refreshNow() {
         long began = System.nanoTime();
+        HeardBookmarks before = heard.copy();
         drain.run();
         long drained = System.nanoTime();
         store.refresh(layout);
         synchronized (this) {
             if (!cover(began)) {
                 latestBeganNanos = began;
+                heardBeforeLatest = before;
             }
         }
         return Duration.ofNanos(System.nanoTime() - drained);

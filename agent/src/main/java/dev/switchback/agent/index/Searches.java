@@ -181,7 +181,7 @@ final class Searches {
         }
         CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), !request.eventual());
         Refreshes shared = refreshes(layout);
-        if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, patience)) {
+        if (!request.eventual() && !shared.suffice(request, arrived) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
         IndexSources.Answers answers = asked.join();

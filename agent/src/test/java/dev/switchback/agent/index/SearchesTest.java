@@ -9,6 +9,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.Acknowledge;
+import dev.switchback.protocol.search.Bookmark;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -75,6 +76,24 @@ class SearchesTest {
 
         assertThat(search.get().layout()).isEqualTo("new");
         assertThat(newRefreshes).hasValue(2);
+    }
+
+    @Test
+    void aBookmarkSparesTheRefreshOnlyIfOneHasBegunSinceItsRouterPassedIt() throws InterruptedException {
+        fence.set(openAt(NEW));
+        assertThat(refreshesFor(new Bookmark("a", 1), new Bookmark("a", 5))).isOne();
+        assertThat(refreshesFor(new Bookmark("a", 4), new Bookmark("b", 1))).isZero();
+        assertThat(refreshesFor(new Bookmark("a", 4), new Bookmark("a", 7))).isZero();
+        assertThat(refreshesFor(new Bookmark("a", 6), new Bookmark("a", 8))).isOne();
+        for (int count = 2; count <= 3; count++) {
+            assertThat(refreshesFor(new Bookmark("a", 9), new Bookmark("b", count)))
+                    .isOne();
+        }
+    }
+
+    private int refreshesFor(Bookmark after, Bookmark sent) throws InterruptedException {
+        searches.search(new SearchRequest("staff", Map.of(), "", false, null, after, sent));
+        return newRefreshes.getAndSet(0);
     }
 
     @Test

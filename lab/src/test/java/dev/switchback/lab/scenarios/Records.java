@@ -48,7 +48,7 @@ record Records(String router, String dataset, String token) {
             return this;
         }
 
-        private String header(String name) {
+        String header(String name) {
             return response.headers().firstValue(name).orElseThrow();
         }
     }

@@ -70,7 +70,13 @@ class SearchKeysIT extends Scenario {
         files.put(longKey + "gone", "{\"size\": 2}").expect(201);
         assertThat(searches.search(Searches.EVERYTHING).json().findValuesAsString("owner"))
                 .hasSize(2);
-        files.delete(longKey + "gone").expect(204);
+        String bookmark = files.delete(longKey + "gone").expect(204).header("Switchback-Bookmark");
+        assertThat(searches.begin("?bookmark=" + bookmark, Searches.EVERYTHING)
+                        .join()
+                        .expect(200)
+                        .body())
+                .doesNotContain("gone");
+        searches.begin("?bookmark=soon", "{}").join().expect(400);
         operator.run("verify", "files");
 
         String index = operator.status("files").index().layouts().getFirst().concreteIndex();

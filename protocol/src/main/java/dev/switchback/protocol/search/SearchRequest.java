@@ -13,13 +13,22 @@ import org.jspecify.annotations.Nullable;
  *     gain was not measured by itself. It is off because it gives up P2 and P3. Use it for searches that may lag. See
  *     journal/search-holds.md.
  * @param layout the name of an attached layout to search in place of the serving one, for {@code compare}
+ * @param after the client's, if it needs no write that was acknowledged later
+ * @param sent the router's own, as it passed the search on
  */
 public record SearchRequest(
         String index,
         Map<String, String> parameters,
         String body,
         boolean eventual,
-        @Nullable String layout) {
+        @Nullable String layout,
+        @Nullable Bookmark after,
+        @Nullable Bookmark sent) {
+    public SearchRequest(
+            String index, Map<String, String> parameters, String body, boolean eventual, @Nullable String layout) {
+        this(index, parameters, body, eventual, layout, null, null);
+    }
+
     /** How long the store may take over one. */
     public static final Duration STORE_LIMIT = Duration.ofSeconds(30);
 
