@@ -26,7 +26,16 @@ class BenchIT {
         assertThat(run(new CostScenario(), flags)).isZero();
     }
 
+    @Test
+    void splitRunsUnderPlainSql() {
+        String flags =
+                "--load sql --only switchback --shards 1 --routers 1 --records 200 --rate 50 --runs 1 --warm-up 1 --throttle off";
+        assertThat(run(new SplitScenario(), flags)).isZero();
+    }
+
     private static int run(Object scenario, String flags) {
-        return new CommandLine(scenario).execute(flags.split(" "));
+        return new CommandLine(scenario)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(flags.split(" "));
     }
 }

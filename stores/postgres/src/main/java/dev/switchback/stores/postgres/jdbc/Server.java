@@ -38,7 +38,7 @@ public final class Server implements AutoCloseable {
     private static final String DEFAULT_PORT = "5432";
     private static final String LARGEST_REPLY = "15percent";
     private static final int FOREGROUND_CONNECTIONS = 12;
-    private static final int READING_CONNECTIONS = 2;
+    static final int READING_CONNECTIONS = 2;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
     private static final int PING_CONNECTIONS = 1;
@@ -157,6 +157,11 @@ public final class Server implements AutoCloseable {
     /** For reading these records, which a commit that the standbys lack holds up only if it wrote one of them. */
     public Session reading(List<Operation> gets) {
         return gets.stream().map(Operation::key).anyMatch(standbys::doubts) ? foreground() : reader();
+    }
+
+    /** As {@link #foreground}, for a query of our own tables. */
+    public Session asking() {
+        return standbys.isOwed() ? foreground() : reader();
     }
 
     /** After a step, each session that writes plans for tens of milliseconds. So reads do not add to their number. */

@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,17 +30,18 @@ public final class Warming {
     public synchronized void traffic(Server server, Names names, int link, int sessions) {
         Long last = warmedAtNanos.get(names);
         if (last == null || System.nanoTime() - last > LASTS.toNanos()) {
-            warm(server, names, link, sessions);
+            warm(server::foreground, names, link, sessions);
+            warm(server::asking, names, link, Math.min(sessions, Server.READING_CONNECTIONS));
             warmedAtNanos.put(names, System.nanoTime());
         }
     }
 
     /** One at a time, to leave the processors to the clients. Each stays borrowed, or the pool would lend it again. */
-    private static void warm(Server server, Names names, int link, int sessions) {
-        try (Session session = server.foreground()) {
+    private static void warm(Supplier<Session> pool, Names names, int link, int sessions) {
+        try (Session session = pool.get()) {
             session.texts(names.scope().fill("SELECT ${code}.warm_traffic(?)"), link);
             if (sessions > 1 && !session.isPooled()) {
-                warm(server, names, link, sessions - 1);
+                warm(pool, names, link, sessions - 1);
             }
         } catch (StoreException e) {
             LOG.debug("a session for clients stays cold", e);

@@ -358,7 +358,7 @@ final class PostgresAuthority implements Authority {
 
     /** Never throws: the other writes of the group have committed, and their replies must say so. */
     private DataReply stale() {
-        try (Session session = site.server().foreground()) {
+        try (Session session = site.server().asking()) {
             return new DataReply.Stale(session.records(site.names().scope().render("shard/shard#routes"), Route.class));
         } catch (StoreException e) {
             return DataReply.failed(503, "stale_epoch", "the epoch is stale, and the shard's routes could not be read");
