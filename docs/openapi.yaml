@@ -460,6 +460,7 @@ components:
         placement: {$ref: "#/components/schemas/Placement"}
         detach_after: {$ref: "#/components/schemas/Duration"}
         when_down: {type: [string, "null"], enum: [suspend, wait, null], description: "Left out, a new move gets `wait`, and a running one keeps what it has."}
+        keep_old_database: {type: [boolean, "null"], description: "The file's `old_database: keep`."}
         direct_sql:
           type: [object, "null"]
           description: "The file's `direct_sql` and `direct_writers_gone`. Left out, a move refuses writes that bypass the SQL port."

@@ -9,6 +9,9 @@ Status: fixed. Checks: `scale-open-snapshot-slows-move`, `scale-start-beside-dum
 ## Fix
 Each entry has the id of the transaction that posted it, with an index. A session remembers the least of its snapshot's `xmin` and the oldest entry that it saw, and begins there next time. A backup has no id, so it does not hold that back.
 
+That alone left a write at 2.3 to 5.2 times its cost. `track_functions` then showed 12 ms in the write itself. It looks for its record's other entries with `xid <> 0`, and the plan, made for an empty outbox, read all of
+the partial index on `xid`. Searches by key now hide that condition from the planner.
+
 Replaced functions whose tables somebody reads go on the shelf, as they do where an event trigger forbids the drop. A later look drops them.
 
 ## Options

@@ -39,6 +39,7 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 "when_down",
                 "direct_sql",
                 "direct_writers_gone",
+                "old_database",
                 "index");
         Fields to = file.required("to")
                 .fields(
@@ -72,7 +73,11 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                         .map(limit -> limit.parsed(Durations::parse))
                         .orElse(null),
                 whenDown(file).orElse(null),
-                directSql(file));
+                directSql(file),
+                file.optional("old_database")
+                        .map(choice -> choice.oneOf(List.of("keep", "empty")).equals("keep"))
+                        .filter(keeps -> keeps)
+                        .orElse(null));
         return new PlanFile(plan, definition);
     }
 

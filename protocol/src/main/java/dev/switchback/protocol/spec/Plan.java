@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param whenDown in a move, what writes do while a new store that has never served is out of reach. The controllers
  *     fill it in at the start.
  * @param directSql it is no part of a running move's plan, so more writers may be declared gone later. The design keeps the choice.
+ * @param keepOldDatabase contract of a whole database closes the old one, and drops nothing of it
  */
 public record Plan(
         String migration,
@@ -39,9 +40,10 @@ public record Plan(
         @Nullable Placement placement,
         @Nullable Duration detachAfter,
         @Nullable WhenDown whenDown,
-        @Nullable DirectSql directSql) {
+        @Nullable DirectSql directSql,
+        @Nullable Boolean keepOldDatabase) {
 
-    /** One that says nothing of direct SQL. */
+    /** One that says nothing of direct SQL or the old database. */
     public Plan(
             String migration,
             String dataset,
@@ -72,6 +74,7 @@ public record Plan(
                 placement,
                 detachAfter,
                 whenDown,
+                null,
                 null);
     }
 
@@ -113,7 +116,12 @@ public record Plan(
                 placement,
                 detachAfter,
                 choice,
-                terms);
+                terms,
+                keepOldDatabase);
+    }
+
+    public boolean keepsOldDatabase() {
+        return keepOldDatabase != null && keepOldDatabase;
     }
 
     public boolean keeps(TableSpec table) {

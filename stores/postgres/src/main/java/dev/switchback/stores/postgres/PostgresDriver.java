@@ -33,6 +33,7 @@ import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
 import dev.switchback.stores.postgres.jdbc.Ending;
@@ -111,6 +112,10 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PlanPreview rehearse(Inspection.OfPlan request) {
+        if (request.plan().keepsOldDatabase() && !WholeDatabase.isHeldBy(request.layout())) {
+            throw ProblemException.refused(
+                    "not_supported", "old_database is for a dataset with group: all", "leave it out");
+        }
         StoreSpec target = request.target();
         Inspector inspector = inspector(request.plan().dataset(), target);
         ReplicationCheck replication = new ReplicationCheck(inspector, request);

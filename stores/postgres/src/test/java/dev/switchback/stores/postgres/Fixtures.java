@@ -81,7 +81,8 @@ final class Fixtures {
                 placement,
                 null,
                 WhenDown.SUSPEND,
-                DirectSql.ALLOWED);
+                DirectSql.ALLOWED,
+                null);
     }
 
     private static List<String> names(JsonNode list) {

@@ -94,6 +94,7 @@ final class MoveRig implements AutoCloseable {
     private boolean suspension;
     private boolean earlierDesign;
     private boolean portOnly;
+    private boolean keepsOld;
     private String oldRun = "";
     private boolean paused = true;
     private long round = 1;
@@ -149,6 +150,11 @@ final class MoveRig implements AutoCloseable {
         return this;
     }
 
+    MoveRig keepingTheOldDatabase() {
+        keepsOld = true;
+        return this;
+    }
+
     private MoveDesign asDesigned(MoveDesign design) {
         ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
         structures.put("format", 1).remove(List.of("whole_rows", "demands"));
@@ -165,6 +171,10 @@ final class MoveRig implements AutoCloseable {
         StoreSpec target =
                 new StoreSpec("next", next.stream().map(Database::url).toList());
         plan = Fixtures.plan(to, target.name(), placement);
+        if (keepsOld) {
+            plan = Json.MAPPER.treeToValue(
+                    Json.MAPPER.<ObjectNode>valueToTree(plan).put("keep_old_database", true), Plan.class);
+        }
         move = new MoveOrders(
                 target,
                 asDesigned(driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))

@@ -112,7 +112,8 @@ final class PlanningRig implements AutoCloseable {
                 placement,
                 null,
                 WhenDown.SUSPEND,
-                DirectSql.ALLOWED);
+                DirectSql.ALLOWED,
+                null);
         return new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,24 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void orLeavesTheOldDatabaseClosedAndWholeIfThePlanAsks() throws SQLException {
+        try (MoveRig rig =
+                MoveRig.ofGroup(SHOP).keepingTheOldDatabase().start().fill().cutOver()) {
+            List<String> rows = rig.old.rowsOf(rig.old.tables());
+
+            rig.commitContract().awaitFacts(facts -> facts.move() == null);
+
+            for (String sql : List.of("TABLE names", "INSERT INTO sale_low VALUES (3, 1)", "TRUNCATE person")) {
+                assertThatThrownBy(() -> rig.old.alterAsSuperuser(sql)).hasMessageContaining("has moved");
+            }
+            rig.old.alter("DROP SCHEMA " + Names.of(Fixtures.DATASET).closed() + " CASCADE");
+            assertThat(rig.old.rowsOf(rig.old.tables())).isEqualTo(rows);
+            assertThat(rig.old.texts("SELECT tgname FROM pg_trigger WHERE NOT tgisinternal"))
+                    .containsExactlyInAnyOrder("found", "look");
+        }
+    }
+
+    @Test
     void aRemovalLeavesNothingOfItInTheNewStore() throws Exception {
         try (Database empty = Database.newStore();
                 MoveRig rig = MoveRig.ofGroup(SHOP).start().fill().remove()) {
@@ -89,6 +108,29 @@ class WholeDatabaseTest {
                 rig.old.alter(andBack.getLast());
                 rig.awaitNoFault();
             }
+        }
+    }
+
+    @Test
+    void untilAmendCarriesIt() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(TABLE + """
+                CREATE VIEW names AS SELECT name FROM team; CREATE VIEW gone AS SELECT 1; GRANT SELECT ON gone TO PUBLIC;
+                CREATE FUNCTION spent() RETURNS int RETURN 1""").start().fill()) {
+            rig.old.alter("CREATE FUNCTION seven() RETURNS int RETURN 7");
+            rig.awaitFault("schema_changed");
+            rig.old.alter("""
+                    CREATE OR REPLACE VIEW names AS SELECT upper(name) AS name FROM team;
+                    CREATE VIEW lucky AS SELECT seven()::text; GRANT SELECT ON lucky TO PUBLIC;
+                    DROP VIEW gone; DROP FUNCTION spent""");
+
+            assertThat(rig.amend().faults()).isEmpty();
+
+            assertThat(
+                            rig.next
+                                    .getFirst()
+                                    .texts(
+                                            "TABLE names UNION TABLE lucky UNION SELECT concat(to_regclass('gone'), to_regproc('spent'))"))
+                    .containsExactlyInAnyOrder("A", "B", "7", "");
         }
     }
 

@@ -40,6 +40,7 @@ public record Redefinition(
             "default",
             "NOT NULL",
             "check",
+            "view",
             "trigger",
             "policy",
             "row security",
@@ -52,9 +53,11 @@ public record Redefinition(
             "rights for",
             "comment on");
 
-    /** Each after what it may use. An enum comes before a domain over it. */
+    /** Each after what it may use, and a function goes after what may use it. An enum comes before a domain over it. */
     public static final Comparator<Redefinition> IN_ORDER = Comparator.<Redefinition>comparingInt(
-                    each -> ORDER.indexOf(each.key().kind()))
+                    each -> each.definition() == null && each.key().kind().equals("function")
+                            ? ORDER.size()
+                            : ORDER.indexOf(each.key().kind()))
             .thenComparing(each -> !each.isEnum())
             .thenComparing(each -> each.key().holder());
 

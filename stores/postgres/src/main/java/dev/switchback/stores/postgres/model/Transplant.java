@@ -76,7 +76,12 @@ public record Transplant(
     public record Demands(
             List<String> sortedKeys,
             List<String> settings,
-            @Nullable Boolean wholeDatabase) {}
+            @Nullable Boolean wholeDatabase,
+            @Nullable Boolean keepOld) {}
+
+    public boolean keepsOldDatabase() {
+        return demands != null && Objects.requireNonNullElse(demands.keepOld(), false);
+    }
 
     public boolean takesWholeDatabase() {
         return demands != null && Objects.requireNonNullElse(demands.wholeDatabase(), false);

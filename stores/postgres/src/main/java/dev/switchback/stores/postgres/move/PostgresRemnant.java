@@ -78,6 +78,10 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
     }
 
     private String clearOld(Session session, Installed installed, Moving moving, Salvage salvage) {
+        Transplant transplant = Transplant.of(moving.structures());
+        if (transplant.keepsOldDatabase()) {
+            return leaveClosed(session, installed, transplant);
+        }
         String drop = dropOldTables(session, installed, moving);
         return requireNothingNew()
                 + salvage.ofTablesAndOutbox(installed.tables())
@@ -85,6 +89,18 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
                 + Shelf.dropSchemasOf(site.names())
                 + drop
                 + capSequencesThatStay(moving);
+    }
+
+    private String leaveClosed(Session session, Installed installed, Transplant transplant) {
+        Names names = site.names();
+        String closing = names.scope()
+                .with("closed", names.closed())
+                .with("closedName", Sql.literal(names.closed()))
+                .with("tables", names.scope().render("move/move_readers#tables"))
+                .render("move/move_readers#leave_closed");
+        return "\nDO " + Sql.literal(closing) + ";\n"
+                + MoveEnding.of(session, names, installed.tables(), transplant.unguardOld())
+                + Shelf.dropSchemasOf(names);
     }
 
     /** The new store goes on giving out its block's values. */

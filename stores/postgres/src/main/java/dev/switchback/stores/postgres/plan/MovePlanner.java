@@ -288,7 +288,10 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 definitions,
                 Collections.max(leastEpochs),
                 new Transplant.Demands(
-                        origin.sortedKeys(), settingsOf(origin).names(), WholeDatabase.isHeldBy(request.layout())));
+                        origin.sortedKeys(),
+                        settingsOf(origin).names(),
+                        WholeDatabase.isHeldBy(request.layout()),
+                        request.plan().keepsOldDatabase()));
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.Changes.Redefined;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides which stores must be given each definition that has changed on some shard. */
 final class RedefinitionSurvey {
     private static final String AS_IT_IS = "";
+    private static final Set<String> BELONGINGS = Set.of("owner", "rights for", "comment on");
     private static final Pattern SCHEMA_OF_INDEX =
             Pattern.compile("(?<=^ALTER INDEX IF EXISTS )(?:(?:\"[^\"]*+\")++|[^.]++)");
 
@@ -253,6 +255,9 @@ final class RedefinitionSurvey {
         if (change.root() != null && !kept.contains(change.root())) {
             return false;
         }
+        if (change.root() == null && WholeDatabase.isHeldBy(request.old())) {
+            return true;
+        }
         if (!change.unsettled()) {
             return shardsOf(!oldStore).anyMatch(OnShard::gainedColumns)
                     || shardsOf(!oldStore)
@@ -285,6 +290,9 @@ final class RedefinitionSurvey {
 
     private @Nullable String statementFor(Redefined change, boolean fromOldStore) {
         String make = change.make();
+        if (change.now() == null && goesWithItsObject(change, fromOldStore)) {
+            return AS_IT_IS;
+        }
         if (make == null || change.now() == null) {
             return make;
         }
@@ -298,6 +306,16 @@ final class RedefinitionSurvey {
         return change.kind().equals("function") && change.was() == null
                 ? make + "REVOKE ALL ON FUNCTION " + change.holder() + " FROM PUBLIC;"
                 : make;
+    }
+
+    private boolean goesWithItsObject(Redefined gone, boolean fromOldStore) {
+        return gone.root() == null
+                && BELONGINGS.contains(gone.kind())
+                && shardsOf(fromOldStore)
+                        .flatMap(shard -> shard.changes().stream())
+                        .anyMatch(other -> other.holder().equals(gone.holder())
+                                && other.kind().equals("owner")
+                                && other.now() == null);
     }
 
     private void give(boolean oldStore, Redefined change, @Nullable String make) {

@@ -66,7 +66,7 @@ public final class MoveEnding {
     }
 
     /** For a transaction that goes on to lock the tables, while the move's functions are still in place. */
-    static String of(Session session, Names names, List<String> tables, String planned) {
+    public static String of(Session session, Names names, List<String> tables, String planned) {
         if (!Facts.areKept(session, names)) {
             return planned;
         }

@@ -69,7 +69,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
     }
 
     void giveObjects(Site site, Installed installed) {
-        if (wanted.stream().anyMatch(Redefiner::comesFirst)) {
+        if (wanted.stream().anyMatch(this::comesFirst)) {
             site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
                 giveObjects(session);
                 session.commit("");
@@ -79,7 +79,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
 
     /** {@code drops} make way for the rules that this shard will have built again, if it does not have them as amended. */
     void giveTheRest(Site site, Installed installed, LockAttempt attempt, boolean inAMove, List<Redefinition> drops) {
-        if (!wanted.stream().allMatch(Redefiner::comesFirst)) {
+        if (!wanted.stream().allMatch(this::comesFirst)) {
             site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
                 String lock = site.lock(installed.tables(), LockMode.EVERYONE, attempt);
                 if (inAMove && Facts.areKept(session, names)) {
@@ -111,16 +111,21 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
 
     /** In the session's transaction, as is the next. */
     public void giveObjects(Session session) {
-        give(session, Redefiner::comesFirst, "");
+        give(session, this::comesFirst, "");
     }
 
     public void giveTheRest(Session session) {
         give(session, each -> !comesFirst(each), "");
     }
 
-    /** What cannot be made is looked for last, when whatever uses it is there. */
-    private static boolean comesFirst(Redefinition each) {
-        return each.root() == null && each.make() != null;
+    /** What cannot be made is looked for last, when whatever uses it is there. A view may use an added column, and what goes may still be in use. */
+    private boolean comesFirst(Redefinition each) {
+        return each.root() == null
+                && each.make() != null
+                && !(each.definition() == null && each.make().startsWith("DROP "))
+                && wanted.stream()
+                        .noneMatch(other ->
+                                other.key().equals(new FactKey(each.key().holder(), "view", "")));
     }
 
     private void give(Session session, Predicate<Redefinition> now, String lock) {

@@ -50,6 +50,11 @@ public record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbackgate_" + dataset);
     }
 
+    /** The schema of what keeps an old database closed once all of it has moved. */
+    public String closed() {
+        return Sql.identifier("switchbackclosed_" + dataset);
+    }
+
     /** Where a table waits to take an old one's name. It is not quoted. */
     public String staging() {
         return "switchbacknew_" + dataset;

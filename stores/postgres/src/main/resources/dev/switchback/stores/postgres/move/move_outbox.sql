@@ -384,6 +384,7 @@ END $switchback$;
 -- name: on_activation
 -- These wait for the outbox's writers, so no upgrade of the stored tables can do them. The tables served an earlier
 -- release's undoing.
+-- A search by key says "xid + 0". A plan that was made for an empty outbox would otherwise read all of this index.
 CREATE INDEX IF NOT EXISTS outbox_by_transaction ON ${move}.outbox (xid) WHERE xid <> 0;
 DO $switchback$ BEGIN
   IF to_regclass(${moveName} || '.outbox_by_poster') IS NULL THEN

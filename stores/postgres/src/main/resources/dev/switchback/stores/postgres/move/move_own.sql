@@ -135,7 +135,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         END IF;
         INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
         RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t
-          WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0) INTO _apart;
+          WHERE t.link = _link AND ${versionMatches} AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
           _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
         END IF;

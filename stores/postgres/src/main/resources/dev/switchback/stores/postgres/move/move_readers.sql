@@ -79,6 +79,32 @@ BEGIN
 END $shutter$;
 GRANT EXECUTE ON FUNCTION ${move}.shutter() TO PUBLIC;
 
+-- name: leave_closed
+-- For tables that contract does not drop. The shutter outlasts the move's schemas, and a trigger stops what plans nothing.
+DECLARE
+  _statement text;
+BEGIN
+  CREATE SCHEMA ${closed};
+  GRANT USAGE ON SCHEMA ${closed} TO PUBLIC;
+  CREATE FUNCTION ${closed}.refuse() RETURNS trigger LANGUAGE plpgsql AS $refuse$
+  BEGIN
+    RAISE object_not_in_prerequisite_state USING HINT = 'Connect to the new store.',
+      MESSAGE = 'this table has moved to another store, and is no longer written here';
+  END $refuse$;
+  FOR _statement IN
+    SELECT format('ALTER FUNCTION %s SET SCHEMA %s', f, ${closedName})
+    FROM to_regprocedure(${moveName} || '.shutter()') f WHERE f IS NOT NULL
+    UNION ALL
+    SELECT format('ALTER STATISTICS %s.%I SET SCHEMA %s', ${moveName}, stxname, ${closedName})
+    FROM pg_statistic_ext WHERE stxnamespace = ${moveName}::regnamespace
+    UNION ALL
+    SELECT format('CREATE TRIGGER switchback_has_moved BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s'
+                  ' EXECUTE FUNCTION %s.refuse()', id, ${closedName}) FROM (${tables}) t
+  LOOP
+    EXECUTE _statement;
+  END LOOP;
+END;
+
 -- name: is_open
 SELECT to_regprocedure(${moveName} || '.shutter()') IS NULL AND to_regnamespace(${moveName}) IS NOT NULL
 

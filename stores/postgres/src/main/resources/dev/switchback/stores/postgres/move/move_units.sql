@@ -98,7 +98,7 @@ BEGIN
   SELECT '{}', 0, '{}', false INTO _keys, _taken, _held, _bulk;
   FOREACH k IN ARRAY _wanted LOOP
     IF _taken >= _awaited AND _deposited IS NOT NULL THEN
-      _bulk := _bulk OR EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid <> 0
+      _bulk := _bulk OR EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0
                                   AND pg_visible_in_snapshot(xid::text::xid8, _deposited));
     END IF;
     EXIT WHEN _bulk AND _taken >= _awaited;
@@ -129,5 +129,5 @@ END $switchback$;
 
 -- name: writers
 -- The transactions that have an entry for the record k, and are in no deposit.
-SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid <> 0
+SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0
   AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT ${tiedEntries} + 1
