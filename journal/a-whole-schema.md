@@ -21,6 +21,7 @@ what was there before, which `rollback --all` could not restore. Each is read as
   That is also what lets contract drop the old tables with `CASCADE`: it asks under its lock that nothing is unsettled.
 - **Large objects** fire no trigger. Revoking `lo_create` needs a superuser. So `plan` refuses them, one that comes later is an unsettled fact, and after cutover the transaction that makes one is refused at its commit.
 - **Materialized views** are refreshed once, after the copy. Their rows are no records, so a later `REFRESH` reaches one store, and `plan` warns of that.
+- **Keeping the old database.** Closing it to connections would not end the sessions that it has. Contract's shutter is moved to a schema of its own instead, with a trigger for the statements that plan nothing.
 
 ## A later release
 The old server prints the SQL, and quotes by its own keywords. `quote_all_identifiers` would have changed every name by which the planner compares tables, so only the words that are new in the

@@ -30,7 +30,11 @@ of its time, since a new store that is restored may have lost the deposit. Thinn
 
 The check passes again, in 145 s for the whole of it on 7 shared cores, with its set-up, copy and verification.
 
+One `UPDATE` of a group's million rows through the port took 41 s, and its `COMMIT` 111 s, in one run at a load of about 100 on 32 cores. Nothing failed.
+
 ## What is left
+Other SQL on the port waited for those 111 s, since it may have read any of the rows. After cutover the bound of 20,000 records stands, because a seal is one value on its way through the router.
+
 An amendment makes the deposited text unreadable, so what has not landed is deposited again. An old store that is lost just between the two keeps a part.
 
 ## Tests

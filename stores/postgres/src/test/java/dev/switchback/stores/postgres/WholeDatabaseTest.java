@@ -51,6 +51,7 @@ class WholeDatabaseTest {
             rig.awaitFacts(facts -> facts.mirror().contractBlockers().isEmpty()
                     && facts.mirror().endingKeys().isEmpty());
 
+            assertThat(next.texts("TABLE total")).containsExactly("2");
             rig.contract().release();
 
             assertThat(next.dumpOfSchema()).isEqualTo(twin.dumpOfSchema());

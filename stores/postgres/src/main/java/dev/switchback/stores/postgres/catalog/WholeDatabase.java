@@ -13,7 +13,7 @@ public record WholeDatabase(Session session) {
             .with("objects", new Scope().render(QUERIES + "objects"))
             .with("grantee", new Scope().render(QUERIES + "grantee"));
 
-    /** @param filled it is materialized, and has been refreshed */
+    /** It is {@code filled} if it is materialized, and has been refreshed. */
     public record View(String name, boolean filled) {}
 
     /** Something that only the new database's administrator can give it. Two are equal if they give the same. */

@@ -32,7 +32,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     public static final String LIMITS = String.format(
             Locale.ROOT,
             "TRUNCATE is refused until contract; use DELETE. From cutover until contract a transaction may write %,d rows of %d MB in all,"
-                    + " so roll back for a larger one, and cut over again.",
+                    + " so roll back for a larger one, and cut over again. Other SQL waits while a large one is carried over.",
             UNIT_RECORDS,
             UNIT_BYTES >> 20);
 

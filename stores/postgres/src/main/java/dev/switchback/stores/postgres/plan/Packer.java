@@ -201,7 +201,11 @@ final class Packer {
         if (!index.valid()) {
             leave(index, "is invalid, because its build failed or is still running");
         } else if (index.kind() == Attachment.Kind.UNIQUE
-                || (ofAGroup && Objects.requireNonNull(moved.get(index.table())).table().rows() < FEW_ROWS)
+                || (ofAGroup
+                        && Objects.requireNonNull(moved.get(index.table()))
+                                        .table()
+                                        .rows()
+                                < FEW_ROWS)
                 || (!ofAGroup
                         && index.findsRowsBy(key)
                         && beforeCopy.stream()
