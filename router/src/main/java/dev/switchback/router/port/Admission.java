@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout outside a move there is none
  * @param gaps counts the lost commits that a new store has rolled forward
+ * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
  */
 record Admission(
@@ -18,6 +19,7 @@ record Admission(
         @Nullable LayoutId layout,
         boolean old,
         long gaps,
+@Nullable String passDigest,
         List<LinkState> links) {
 
     /** @param open the store is the authority for every slice */

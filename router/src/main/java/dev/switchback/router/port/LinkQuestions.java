@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
@@ -16,8 +17,8 @@ final class LinkQuestions {
     private final Map<PortRequest, CompletableFuture<?>> looks = new ConcurrentHashMap<>();
     private final Map<LinkOf, Pass> passes = new ConcurrentHashMap<>();
 
-    /** A new store that is built again has another, and later epochs. */
-    private record Pass(List<Epoch> epochs, String secret) {}
+    /** A new store that is built again has another. */
+private record Pass(String digest, String secret) {}
 
     LinkQuestions(Cluster cluster) {
         this.cluster = cluster;
@@ -30,14 +31,18 @@ final class LinkQuestions {
 
     /** Takes in the routes as the stores have them, since the controllers hear of a handoff later, and may be down. */
     CompletableFuture<?> learnRoutes(String dataset, int link) {
-        return once(new PortRequest(dataset, link, List.of(), new PortRequest.Routes()));
+if (!passes.containsKey(new LinkOf(dataset, link))) {
+// If this is a cutover, the sessions would otherwise have to enter the new store twice.
+var _ = once(new PortRequest(dataset, link, List.of(), new PortRequest.Pass()));
+}
+return once(new PortRequest(dataset, link, List.of(), new PortRequest.Routes()));
     }
 
     /** Null until an agent has given it, which this asks one to do. */
     @Nullable
-    String pass(String dataset, Admission.LinkState link) {
+    String pass(String dataset, Admission.LinkState link, @Nullable String digest) {
         Pass known = passes.get(new LinkOf(dataset, link.link()));
-        if (known != null && known.epochs().equals(link.epochs())) {
+        if (known != null && known.digest().equals(digest)) {
             return known.secret();
         }
         var _ = once(new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Pass()));
@@ -52,7 +57,7 @@ final class LinkQuestions {
         }
         var _ = cluster.ask(request).whenComplete((reply, _) -> {
             if (reply instanceof DataReply.Pass(String secret)) {
-                passes.put(new LinkOf(request.dataset(), request.link()), new Pass(request.epochs(), secret));
+                passes.put(new LinkOf(request.dataset(), request.link()), new Pass(Token.hashOf(secret), secret));
             }
             looks.remove(request);
             own.complete(null);

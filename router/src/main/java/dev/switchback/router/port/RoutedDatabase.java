@@ -107,7 +107,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         List<Admission.LinkState> mirrored =
                 links.stream().filter(link -> !link.alone()).toList();
         String pass =
-                admission.old() || mirrored.isEmpty() ? "" : shared.questions().pass(dataset(), mirrored.getFirst());
+                admission.old() || mirrored.isEmpty() ? "" : shared.questions().pass(dataset(), mirrored.getFirst(), admission.passDigest());
         return pass == null ? null : new RoutedEntry(dataset(), admission, mirrored, pass, shared);
     }
 

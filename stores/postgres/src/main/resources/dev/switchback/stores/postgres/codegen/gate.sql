@@ -123,15 +123,18 @@ CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN f
 CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
 DECLARE
   _gaps bigint := 0;
+  _pass_digest text;
 BEGIN
   IF NOT EXISTS (SELECT FROM ${code}.valid_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
   IF NOT ${isOld} THEN
     _gaps := ${code}.gaps((SELECT min(link) FROM ${move}.links));
+    _pass_digest := (SELECT encode(sha256(convert_to(pass, 'UTF8')), 'hex') FROM ${move}.pass);
   END IF;
   RETURN (
-    SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps, 'links', jsonb_agg(l))
+    SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
+                              'pass_digest', _pass_digest, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.valid_fences GROUP BY link) l);
 END $switchback$;
