@@ -20,6 +20,8 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.SliceId;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
@@ -120,7 +122,7 @@ final class Shards implements AutoCloseable {
             Signal news,
             Predicate<DatasetOrders> stillAdopting) {
         this.stillAdopting = stillAdopting;
-        this.indexes = new Indexes(agent, driver, search, threads, admission, news);
+        this.indexes = new Indexes(agent, driver, search, threads, admission, news, this::resendPast);
         this.agent = agent;
         this.driver = driver;
         this.metrics = metrics;
@@ -339,6 +341,17 @@ final class Shards implements AutoCloseable {
                 .toList();
     }
 
+    private boolean resendPast(DatasetOrders orders, List<String> key, Version past) {
+        Held dataset = held().get(orders.name());
+        SliceId slice = orders.slicing().sliceOf(key);
+        if (dataset != null
+                && dataset.orders().shapedAt().equals(orders.shapedAt())
+                && open(dataset, slice.shard()).workplace() instanceof LinkWork link) {
+            return link.ends().resendPast(key, slice.bucket(), past.epoch());
+        }
+        throw StoreException.notReady("the move has ended");
+    }
+
     private Map<String, Held> held() {
         return Objects.requireNonNullElse(datasets, Map.of());
     }
@@ -362,7 +375,8 @@ final class Shards implements AutoCloseable {
                         new LinkWork(
                                 dataset,
                                 ends,
-                                link -> driver.openSide(dataset, link, true).fences()),
+                                link -> driver.openSide(dataset, link, true).fences(),
+                                () -> indexes.requireFollowed(dataset.name())),
                         new LinkTraffic(ends, dataset, shared),
                         shared);
             }

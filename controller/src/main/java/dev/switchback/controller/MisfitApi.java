@@ -56,6 +56,6 @@ record MisfitApi(NodeServer server, Quorum quorum, Inspector inspector) {
         List<LayoutId> layouts = index.name().equals(name)
                 ? index.staying().stream().map(each -> each.layout().id()).toList()
                 : List.of(index.running().layoutId());
-        return new Noted(state.dataset(index.dataset()).store(), index.dataset(), Noted.Kind.INDEX, layouts);
+        return new Noted(state.dataset(index.dataset()).feeders().store(), index.dataset(), Noted.Kind.INDEX, layouts);
     }
 }

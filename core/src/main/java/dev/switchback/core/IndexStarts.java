@@ -115,7 +115,8 @@ final class IndexStarts {
                     : dataset.ending().migration();
             throw ProblemException.refused(
                     "dataset_moving",
-                    move + " is moving " + dataset.name() + " to another store, and an index cannot follow a move",
+                    move + " is moving " + dataset.name()
+                            + " to another store, and no index can be built or rebuilt meanwhile",
                     "finish it, or run: switchback rollback --all " + move);
         }
         SearchStoreSpec store = state.search().stores().get(plan.store());

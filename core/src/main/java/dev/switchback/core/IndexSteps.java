@@ -11,6 +11,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.Feeders;
 import dev.switchback.protocol.search.IndexOrders;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,16 @@ final class IndexSteps {
                 .search()
                 .indexesOf(dataset.name())
                 .forEach(index -> draft.emit(new Event.IndexSet(index.withEpoch(epoch))));
+    }
+
+    /** Once a move's contract has been committed, its new store feeds the indexes. */
+    static void afterContract(Draft draft, String name, Epoch epoch) {
+        Feeders feeders = draft.state().dataset(name).feeders();
+        if (feeders.areNew()) {
+            for (Index index : draft.state().search().indexesOf(name)) {
+                draft.emit(new Event.IndexSet(index.fedBy(feeders.slicing().shards(), epoch)));
+            }
+        }
     }
 
     /** Commits the intent that searches go to this layout. It may overtake an unreported one. */
@@ -123,7 +134,7 @@ final class IndexSteps {
         Dataset dataset = draft.state().dataset(index.dataset());
         // A shard that has lost our schema writes no layout, and must not bar the way to a release.
         boolean reported = dataset.shards().stream()
-                .allMatch(shard -> index.reported(shard.number()) || dataset.lostSchema(shard));
+                .allMatch(shard -> index.reported(dataset.feederOf(shard)) || dataset.lostSchema(shard));
         List<LayoutId> removed = index.seen().getFirst().facts().removed();
         List<Leaving> gone = index.leavingAt(Leaving.Step.REMOVABLE).stream()
                 .filter(layout -> removed.contains(layout.layout().id()))

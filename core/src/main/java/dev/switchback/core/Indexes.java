@@ -1,5 +1,6 @@
 package dev.switchback.core;
 
+import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedIndexMigration;
 import dev.switchback.core.state.Event;
@@ -15,6 +16,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -94,6 +96,33 @@ final class Indexes {
     /** The audit log tells a repeated command from a mistyped name. */
     static boolean wasReleased(State state, String name) {
         return state.audit().has(name, IndexSteps.RELEASED);
+    }
+
+    /** In a move no write waits for an index, so it must have one layout, which may be suspended. */
+    static void requireAbleToFollow(State state, Dataset dataset) {
+        for (Index index : state.search().indexesOf(dataset.name())) {
+            IndexOrders.Attached own = index.own();
+            if (index.migration() != null) {
+                throw migrating(index);
+            } else if (own == null) {
+                throw releasing(index);
+            } else if (!state.agents().values().stream().filter(Agent::live).allMatch(Agents::isUpgraded)) {
+                throw ProblemException.refused(
+                        "dataset_indexed",
+                        "an agent of an earlier release could not feed the index " + index.name() + " in a move",
+                        "upgrade every agent first");
+            } else if (own.layout().plan().whenDown() == WhenDown.WAIT) {
+                throw ProblemException.refused(
+                        "dataset_indexed",
+                        "the index " + index.name() + " has when_down: wait, and in a move no write waits for an index",
+                        "rebuild it with when_down: suspend");
+            } else if (!index.leavingAt(Leaving.Step.ATTACHED).isEmpty()) {
+                throw ProblemException.refused(
+                        "dataset_indexed",
+                        "searches of index " + index.name() + " have yet to leave its other layout",
+                        "wait; see: switchback status " + index.name());
+            }
+        }
     }
 
     static void refuseIfIndexed(State state, Dataset dataset, String because) {

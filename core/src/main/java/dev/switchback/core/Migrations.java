@@ -185,8 +185,9 @@ final class Migrations {
         return beforeContract(draft.state(), name, dataset -> {
             Gates.requireContract(draft, Subject.of(dataset), unseen);
             draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
-            return Commands.changed(
-                    "contracting " + name + "; it can no longer be rolled back", draft.raiseAll(dataset.name()));
+            Epoch epoch = draft.raiseAll(dataset.name());
+            IndexSteps.afterContract(draft, dataset.name(), epoch);
+            return Commands.changed("contracting " + name + "; it can no longer be rolled back", epoch);
         });
     }
 

@@ -67,7 +67,7 @@ final class Moves {
             }
             return null;
         }
-        Indexes.refuseIfIndexed(state, dataset, "which cannot follow it to another store");
+        Indexes.requireAbleToFollow(state, dataset);
         StoreSpec target = state.stores().get(plan.store());
         if (target == null) {
             throw ProblemException.refused(

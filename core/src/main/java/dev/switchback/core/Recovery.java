@@ -129,7 +129,7 @@ public final class Recovery {
         return ShardBlockers.of(dataset, _ -> true, shard -> {
             ShardFacts facts = shard.seen().facts();
             if ((facts != null && stageOf(dataset, shard, facts).isEmpty())
-                    || !indexes.stream().allMatch(index -> IndexRecovery.explains(index, shard.number()))) {
+                    || !indexes.stream().allMatch(index -> IndexRecovery.explains(index, dataset.feederOf(shard)))) {
                 return List.of(Blocker.of(
                         Blocker.LOG_BEHIND,
                         "the store has been through a step of " + dataset.name()
@@ -137,7 +137,7 @@ public final class Recovery {
                         "restore a backup that is as new as the store; see docs/controller-recovery.md"));
             }
             boolean seen = (facts != null || (shard.released() && !dataset.moving()) || isNotYetAdopted(dataset))
-                    && indexes.stream().allMatch(index -> IndexRecovery.hasSeen(index, shard.number()));
+                    && indexes.stream().allMatch(index -> IndexRecovery.hasSeen(index, dataset.feederOf(shard)));
             return seen
                     ? List.of()
                     : List.of(Blocker.of(
@@ -306,6 +306,7 @@ public final class Recovery {
             detail += followMigration(draft, dataset, outcome, epoch);
         }
         IndexRecovery.follow(draft, name, epoch);
+        IndexSteps.afterContract(draft, name, epoch);
         draft.audit(Draft.CONTROLLER, "reconciled", name, epoch, detail);
         return true;
     }

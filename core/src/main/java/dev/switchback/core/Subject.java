@@ -160,7 +160,7 @@ sealed interface Subject {
         /** An index has nothing to build after its copy. */
         @Override
         public Optional<MirrorFacts> held(Shard shard) {
-            return index.held(shard.number(), layoutId)
+            return index.held(dataset.feederOf(shard), layoutId)
                     .map(facts -> new MirrorFacts(
                             layoutId,
                             facts.copied(),
@@ -179,7 +179,7 @@ sealed interface Subject {
         @Override
         public Optional<Epoch> unreported(Shard shard) {
             Epoch added = new Epoch(layoutId.value());
-            if (!index.reported(shard.number())) {
+            if (!index.reported(dataset.feederOf(shard))) {
                 return Optional.of(index.epoch());
             }
             // Until its fences have risen, an agent that has not heard of the layout could acknowledge a write.
@@ -193,7 +193,7 @@ sealed interface Subject {
 
         @Override
         public boolean storeIsLost(Shard shard) {
-            return index.seen().get(shard.number()).storeIsLost();
+            return index.seen().get(dataset.feederOf(shard)).storeIsLost();
         }
 
         @Override
@@ -234,7 +234,7 @@ sealed interface Subject {
 
         @Override
         public Optional<Progress.Heard> heard(Progress progress, Shard shard) {
-            return progress.ofIndex(index.name(), shard.number());
+            return progress.ofIndex(index.name(), dataset.feederOf(shard));
         }
     }
 }

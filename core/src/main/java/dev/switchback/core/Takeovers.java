@@ -121,7 +121,9 @@ public final class Takeovers {
                 needs.add(new Need(
                         new Trial(dataset.name(), 0, index.name()),
                         storeOf(index),
-                        isFailing(progress, index, shard) ? candidates(state, dataset, shard) : List.of()));
+                        isFailing(progress, index, dataset.feederOf(shard))
+                                ? candidates(state, dataset, shard)
+                                : List.of()));
             }
         }
         return needs;
@@ -136,8 +138,8 @@ public final class Takeovers {
     }
 
     /** The index is suspended for it, holds its writes up, or cannot be made. */
-    private static boolean isFailing(Progress progress, Index index, Shard shard) {
-        return progress.ofIndex(index.name(), shard.number())
+    private static boolean isFailing(Progress progress, Index index, int shard) {
+        return progress.ofIndex(index.name(), shard)
                 .filter(heard -> heard.recent()
                         && (heard.figures().waitsFor(Blocker.MIRROR_UNAVAILABLE)
                                 || heard.figures().waitsFor("store_unreachable")

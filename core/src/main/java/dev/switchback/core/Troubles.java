@@ -43,7 +43,7 @@ public final class Troubles {
                 dataset,
                 _ -> true,
                 shard -> progress
-                        .ofIndex(index.name(), shard.number())
+                        .ofIndex(index.name(), dataset.feederOf(shard))
                         .filter(Progress.Heard::recent)
                         .map(heard -> heard.figures().waiting())
                         .filter(blocker -> Set.of(Blocker.MIRROR_UNAVAILABLE, IndexReport.BEHIND)

@@ -164,11 +164,12 @@ class IndexesTest {
     }
 
     @Test
-    void anIndexRulesOutAMoveAndAReleaseOfItsDatasetAndAMoveRulesOutAnIndex() {
+    void anIndexRulesOutItsDatasetsReleaseAndItsBuildAndAMoveRuleEachOtherOut() {
         Command other = new Command.DefineStore(new StoreSpec("other", List.of("postgresql://d/db")));
         Command move = Scenario.start("move", "other", Scenario.WINDOW);
         Scenario indexed = IndexScenario.serving().rules.run(other);
-        assertThat(indexed.refusal(move)).containsExactly("dataset_indexed");
+        assertThat(Scenario.adopted().run(other).run(start(FIRST)).refusal(move))
+                .containsExactly("migration_running");
         assertThat(indexed.refusal(Scenario.RELEASE)).containsExactly("dataset_indexed");
         assertThat(Scenario.adopted().run(other).run(move).refusal(start(FIRST)))
                 .containsExactly("dataset_moving");

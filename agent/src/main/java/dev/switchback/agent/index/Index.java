@@ -1,6 +1,7 @@
 package dev.switchback.agent.index;
 
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.spec.Slicing;
@@ -8,11 +9,13 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,9 +35,28 @@ final class Index {
     private final Map<LayoutId, IndexPulse> pulses = new ConcurrentHashMap<>();
     private final IndexSources sources;
     private final Searches searches;
+    private final @Nullable BiPredicate<List<String>, Version> resender;
+    private final @Nullable IndexSuccession succession;
     private volatile IndexOrders orders;
 
     Index(IndexOrders orders, Slicing slicing, SearchStore store, IntFunction<Feed> openFeed, Executor threads) {
+        this(orders, slicing, store, openFeed, threads, null, null);
+    }
+
+    /**
+     * @param resender present in a move
+     * @param predecessor present in a move's contract: the same index, as the old store feeds it
+     */
+    Index(
+            IndexOrders orders,
+            Slicing slicing,
+            SearchStore store,
+            IntFunction<Feed> openFeed,
+            Executor threads,
+            @Nullable BiPredicate<List<String>, Version> resender,
+            @Nullable Index predecessor) {
+        this.resender = resender;
+        this.succession = predecessor == null ? null : new IndexSuccession(predecessor, this);
         this.orders = orders;
         this.slicing = slicing;
         this.store = store;
@@ -46,6 +68,7 @@ final class Index {
 
     void obey(IndexOrders next) {
         orders = next;
+        succession().ifPresent(each -> each.predecessor().obey(next));
         couriers.entrySet().removeIf(entry -> {
             boolean gone = layout(entry.getKey().layout()).isEmpty();
             if (gone) {
@@ -60,6 +83,16 @@ final class Index {
     /** Its couriers go on only for those who are waiting. */
     void retire() {
         couriers.values().forEach(IndexCourier::retire);
+        succession().ifPresent(each -> each.predecessor().retire());
+    }
+
+    Optional<IndexSuccession> succession() {
+        return Optional.ofNullable(succession);
+    }
+
+    /** See {@link Feed#leap}. */
+    boolean leap(Feed feed, List<String> key, Version past) {
+        return resender == null ? feed.leap(key, past) : resender.test(key, past);
     }
 
     IndexOrders orders() {

@@ -275,7 +275,7 @@ public final class IndexCourier {
             Version theirs = Documents.unpack(layout, held);
             if (Documents.pack(layout, now.version()) >= held) {
                 landed &= Documents.pack(layout, theirs) == held;
-            } else if (feed.leap(now.key(), theirs)) {
+            } else if (index.leap(feed, now.key(), theirs)) {
                 landed = false;
             } else {
                 misfits.removeIf(entry -> entry.key().equals(now.key()));

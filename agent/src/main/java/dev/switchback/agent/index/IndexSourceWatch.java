@@ -105,6 +105,10 @@ final class IndexSourceWatch implements AutoCloseable {
 
     private void followOrMark() throws InterruptedException {
         List<Integer> seen = changed;
+        if (index.succession().filter(each -> each.mayYetInherit(layout)).isPresent()) {
+            markDueNanos = System.nanoTime() + IndexSuccession.BETWEEN_TRIES.toNanos();
+            return;
+        }
         boolean due = System.nanoTime() - markDueNanos >= 0;
         if (seen.isEmpty()) {
             behind = null;

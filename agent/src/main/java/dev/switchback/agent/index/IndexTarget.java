@@ -77,6 +77,12 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         if (switcher != null) {
             chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
             chores.afterEachLook("switch", chores.newTrouble(), () -> {
+                if (index.succession().isPresent()
+                        && seen().filter(seen -> seen.epoch().isAfter(Epoch.NONE))
+                                .isEmpty()) {
+                    // A move's new store has no search fence yet.
+                    return;
+                }
                 Route before = switcher.serving();
                 switcher.switchSearches();
                 if (!Objects.equals(before, switcher.serving())) {

@@ -6,6 +6,8 @@ import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Feeders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
@@ -32,7 +34,20 @@ public final class Indexes implements AutoCloseable {
             return index.orders().store().equals(orders.store())
                     && dataset.name().equals(now.name())
                     && dataset.store().equals(now.store())
+                    && Feeders.of(dataset).equals(Feeders.of(now))
                     && dataset.shapedAt().equals(now.shapedAt());
+        }
+
+        String storeOf(Index ownOrPredecessor) {
+            return (ownOrPredecessor.equals(index) ? Feeders.of(dataset).store() : dataset.store()).name();
+        }
+
+        /** It may ask the shards. */
+        Index answering() {
+            return index.succession()
+                    .filter(each -> !each.isOver())
+                    .map(IndexSuccession::predecessor)
+                    .orElse(index);
         }
 
         /** Writers who wait for an index that has only changed its address must not be told that it has their writes. */
@@ -64,10 +79,18 @@ public final class Indexes implements AutoCloseable {
     private final Executor threads;
     private final Admission admission;
     private final Signal news;
+    private final Resender resender;
     private volatile Map<String, Held> indexes = Map.of();
 
     public Indexes(
-            String agent, StoreDriver tables, SearchDriver search, Executor threads, Admission admission, Signal news) {
+            String agent,
+            StoreDriver tables,
+            SearchDriver search,
+            Executor threads,
+            Admission admission,
+            Signal news,
+            Resender resender) {
+        this.resender = resender;
         this.agent = agent;
         this.tables = tables;
         this.search = search;
@@ -82,21 +105,18 @@ public final class Indexes implements AutoCloseable {
         Map<String, Held> next = new HashMap<>();
         for (IndexOrders index : orders.indexes()) {
             DatasetOrders dataset = datasetOf(orders, index.dataset());
+            Feeders feeders = Feeders.of(dataset);
             Held held = before.get(index.name());
             if (held == null || !held.fits(index, dataset)) {
-                Index opened = new Index(
-                        index,
-                        dataset.slicing(),
-                        search.open(index.store()),
-                        shard -> tables.openFeed(dataset, shard, index.name()),
-                        threads);
-                held = new Held(dataset, opened, new ConcurrentHashMap<>());
+                held = new Held(dataset, open(index, dataset, feeders), new ConcurrentHashMap<>());
             }
             held.index().obey(index);
-            for (int shard = 0; shard < dataset.shards().size(); shard++) {
+            for (int shard = 0; shard < feeders.slicing().shards(); shard++) {
                 held.index()
                         .sources()
-                        .noteRun(shard, dataset.shards().get(shard).boot());
+                        .noteRun(
+                                shard,
+                                dataset.shards().get(feeders.firstLinkOf(shard)).boot());
             }
             next.put(index.name(), held);
         }
@@ -108,16 +128,47 @@ public final class Indexes implements AutoCloseable {
                         held.close(next.containsKey(held.index().orders().name())));
     }
 
+    private Index open(IndexOrders index, DatasetOrders dataset, Feeders feeders) {
+        MigrationOrders migration = dataset.migration();
+        // A plan that normalizes changes the records, so the old store's documents are of no use to the new one.
+        boolean inherits =
+                feeders.areNew() && migration != null && migration.layout().normalize() == null;
+        return new Index(
+                index,
+                feeders.slicing(),
+                search.open(index.store()),
+                shard -> tables.openFeed(dataset.name(), feeders, shard, index.name()),
+                threads,
+                dataset.slicing().target() == null ? null : (key, past) -> resender.resendPast(dataset, key, past),
+                inherits ? open(index, dataset, new Feeders(dataset.store(), dataset.slicing(), false)) : null);
+    }
+
+    /** Fails as not ready while a move's old store answers the searches of one of the dataset's indexes. */
+    public void requireFollowed(String dataset) {
+        for (Held held : indexes.values()) {
+            if (held.dataset().name().equals(dataset) && !held.answering().equals(held.index())) {
+                String name = held.index().orders().name();
+                throw new StoreException(
+                        StoreException.Kind.NOT_READY,
+                        StoreException.INDEX_FOLLOWING,
+                        "the new store has yet to take over the index " + name,
+                        null);
+            }
+        }
+    }
+
     /** {@code latency} gives that of a dataset's writes on one shard. */
     public synchronized void work(Orders orders, BiFunction<String, Integer, WriteLatency> latency) {
         for (Held held : indexes.values()) {
             DatasetOrders dataset = datasetOf(orders, held.dataset().name());
-            for (int shard = 0; shard < dataset.shards().size(); shard++) {
-                if (agent.equals(dataset.shards().get(shard).agent())) {
+            Feeders feeders = Feeders.of(dataset);
+            for (int shard = 0; shard < feeders.slicing().shards(); shard++) {
+                int link = feeders.firstLinkOf(shard);
+                if (agent.equals(dataset.shards().get(link).agent())) {
                     held.workers()
                             .computeIfAbsent(
                                     shard,
-                                    own -> new IndexTarget(held.index(), own, latency.apply(dataset.name(), own), news)
+                                    own -> new IndexTarget(held.index(), own, latency.apply(dataset.name(), link), news)
                                             .start())
                             .ordersChanged();
                 } else {
@@ -143,10 +194,16 @@ public final class Indexes implements AutoCloseable {
         if (held == null) {
             throw new ProblemException(503, "no_orders", "this agent has no orders for the index " + request.index());
         }
-        return admission
-                .ofIndex(request.index())
-                .admitSearch(
-                        request.body().length(), () -> held.index().searches().search(request));
+        return admission.ofIndex(request.index()).admitSearch(request.body().length(), () -> search(held, request));
+    }
+
+    private SearchReply search(Held held, SearchRequest request) throws InterruptedException {
+        Index answering = held.answering();
+        return answering.searches().search(request, () -> {
+            Held now = indexes.getOrDefault(request.index(), held);
+            Index next = now.answering();
+            return !next.equals(answering) && !now.storeOf(next).equals(held.storeOf(answering));
+        });
     }
 
     /** Whether the cluster answers, whatever state the layouts are in. */

@@ -24,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +65,15 @@ final class Searches {
 
     /** It blocks, and fails with a {@link ProblemException}. */
     SearchReply search(SearchRequest request) throws InterruptedException {
+        return search(request, () -> false);
+    }
+
+    /** The same, for one that must give up once another store feeds the index. */
+    SearchReply search(SearchRequest request, BooleanSupplier superseded) throws InterruptedException {
         Long arrived = System.nanoTime();
         underWaySinceNanos.add(arrived);
         try {
-            return search(request, arrived);
+            return search(request, arrived, superseded);
         } finally {
             underWaySinceNanos.remove(arrived);
         }
@@ -98,11 +104,16 @@ final class Searches {
         return IntStream.range(0, index.slicing().shards());
     }
 
-    private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
+    private SearchReply search(SearchRequest request, long arrived, BooleanSupplier superseded)
+            throws InterruptedException {
         Patience patience = new Patience(arrived, PATIENCE);
         Feed.Fence seen = known;
         Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(patience);
         while (true) {
+            if (superseded.getAsBoolean()) {
+                // Its router sends it again.
+                throw unavailable("no_orders", "other shards have come to feed the index");
+            }
             if (isSuspended(request, fence)) {
                 sitOutOrRefuse(request, arrived);
                 fence = check(patience);

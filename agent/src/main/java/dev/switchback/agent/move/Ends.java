@@ -87,6 +87,20 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
         }
     }
 
+    /** Gives the record a version above one of that epoch in both stores, if its slice has passed the epoch. */
+    public boolean resendPast(List<String> key, int bucket, Epoch past) {
+        for (End end : both()) {
+            Epoch open = openAt(end.fences().read().orElse(null), bucket);
+            if (open.isAfter(past)) {
+                end.contents().resend(List.of(key));
+                return true;
+            } else if (open.isAfter(Epoch.NONE)) {
+                return false;
+            }
+        }
+        throw StoreException.notReady("no store is open for the record");
+    }
+
     /** The reply to a request at a stale epoch. It never fails: the other writes of the group have committed, and must be answered. */
     DataReply stale(boolean detached) {
         try {

@@ -35,8 +35,10 @@ final class LinkSteps {
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
+    private final Runnable requireIndexesFollowed;
 
-    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt) {
+    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt, Runnable requireIndexesFollowed) {
+        this.requireIndexesFollowed = requireIndexesFollowed;
         this.ends = ends;
         this.old = ends.old();
         this.next = ends.next();
@@ -72,6 +74,8 @@ final class LinkSteps {
     private void contract(boolean served) throws InterruptedException {
         LockAttempt locks = served ? attempt : attempt.insisting();
         if (served) {
+            // Only so that searches go on. An index that has not followed by then is compared with the new store.
+            requireIndexesFollowed.run();
             ends.drain(next);
         }
         try (Fences.Hold held = next.fences().hold(locks)) {

@@ -45,6 +45,7 @@ public final class LinkWork implements Workplace {
 
     private final String name;
     private final Ends ends;
+    private final Runnable requireIndexesFollowed;
     private final LinkMirror mirror;
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
@@ -59,7 +60,9 @@ public final class LinkWork implements Workplace {
     private volatile boolean sequencesGathered;
     private final Thinning thinning = new Thinning();
 
-    public LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
+    public LinkWork(
+            DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink, Runnable requireIndexesFollowed) {
+        this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
@@ -80,6 +83,10 @@ public final class LinkWork implements Workplace {
 
     static MigrationOrders.Stage stage(DatasetOrders orders) {
         return Objects.requireNonNull(orders.migration()).stage();
+    }
+
+    public Ends ends() {
+        return ends;
     }
 
     @Override
@@ -269,7 +276,7 @@ public final class LinkWork implements Workplace {
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {
-            new LinkSteps(ends, orders, attempt).run();
+            new LinkSteps(ends, orders, attempt, requireIndexesFollowed).run();
         }
     }
 

@@ -6,6 +6,7 @@ import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,13 @@ public final class Trouble {
 
     private static final Blocker CHUNK_HELD_UP =
             Blocker.of("held_up", "waiting for records that another transaction has locked", "let it end");
+
+    /** For the waits that are worth telling, by their codes. */
+    private static final Map<String, String> WAYS_ON = Map.of(
+            StoreException.OTHER_LINKS,
+            "bring those shards back",
+            StoreException.INDEX_FOLLOWING,
+            "wait, or see that index's status");
 
     private final String subject;
     private @Nullable Blocker blocker;
@@ -116,8 +124,8 @@ public final class Trouble {
             case CONTENDED, NOT_READY ->
                 failures >= FAILURES_THAT_COUNT
                                 && failure instanceof StoreException store
-                                && store.code().equals(StoreException.OTHER_LINKS)
-                        ? Blocker.of(store.code(), message, "bring those shards back")
+                                && WAYS_ON.containsKey(store.code())
+                        ? Blocker.of(store.code(), message, WAYS_ON.get(store.code()))
                         : blocker;
             case REJECTED, FAILED -> failures < FAILURES_THAT_COUNT ? blocker : halt(failure, message);
         };

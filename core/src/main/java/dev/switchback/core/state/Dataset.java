@@ -3,6 +3,7 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Feeders;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.DatasetSpec;
@@ -132,6 +133,15 @@ public record Dataset(
     Dataset withEnding(@Nullable Ending next) {
         return new Dataset(
                 spec, store, slicing, adoptedAt, stage, epoch, reported, layout, migration, shards, shapedAt, next);
+    }
+
+    public Feeders feeders() {
+        return Feeders.of(store, slicing, migration == null ? null : migration.orders());
+    }
+
+    /** The number under which the indexes know this shard or link. */
+    public int feederOf(Shard shard) {
+        return feeders().shardOf(shard.number());
     }
 
     Dataset reshaped(Event.Reshaped shape) {

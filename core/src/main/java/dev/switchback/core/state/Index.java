@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param own the layout that it has, which during a rebuild is the old one; absent until its first migration has ended,
  *     and once it is being released
  * @param serving where searches should go
- * @param seen one for each of the dataset's shards
+ * @param seen one for each of the shards that feed it
  */
 public record Index(
         String name,
@@ -176,6 +176,12 @@ public record Index(
 
     public Index sendingOut(Leaving layout) {
         return withLeaving(Stream.concat(leaving.stream(), Stream.of(layout)));
+    }
+
+    /** Other shards feed it from this epoch on, and nothing is known of them. */
+    public Index fedBy(int shards, Epoch from) {
+        List<IndexSighting> unseen = Collections.nCopies(shards, IndexSighting.NONE);
+        return new Index(name, dataset, store, alias, from, own, migration, serving, leaving, unseen, suspensions);
     }
 
     Index withSightings(Map<Integer, IndexSighting> changed) {

@@ -1,7 +1,5 @@
 package dev.switchback.lab.bench;
 
-import java.util.Collections;
-import java.time.Instant;
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetSpec;
@@ -16,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,37 +138,37 @@ final class PortScenario implements Callable<Integer> {
             Pgbench clients =
                     start(port, Objects.requireNonNull(loads.get("update")), "--client=8", "--rate=400", "--time=3600");
             List<Instant> ordered = new ArrayList<>();
-try (clients) {
+            try (clients) {
                 for (int handoff = 0; handoff < handoffs; handoff++) {
                     Waiting.sleep(BETWEEN_HANDOFFS);
-ordered.add(Instant.now());
-handOver(handoff % 2 == 0 ? "rollback" : "cutover");
+                    ordered.add(Instant.now());
+                    handOver(handoff % 2 == 0 ? "rollback" : "cutover");
                 }
                 Waiting.sleep(BETWEEN_HANDOFFS);
                 clients.stop();
             }
             double[] micros = loggedMicros(clients);
-List<Long> stalls = longestMillis(clients, ordered);
+            List<Long> stalls = longestMillis(clients, ordered);
             report.put("handoffs", handoffs)
                     .put("handoff_median_ms", micros[micros.length / 2] / 1000)
                     .put("clients_start_ms", stalls.getFirst())
-.put("stalls_ms", stalls.subList(1, stalls.size()))
-.put("max_stall_ms", Collections.max(stalls.subList(1, stalls.size())));
-}
+                    .put("stalls_ms", stalls.subList(1, stalls.size()))
+                    .put("max_stall_ms", Collections.max(stalls.subList(1, stalls.size())));
+        }
 
-/**
- * The longest wait that ended before the first handoff was ordered, and then after each. The first is pgbench's own start: its
- * one thread prepares each client's statement in turn, while transactions fall due.
- */
-private List<Long> longestMillis(Pgbench run, List<Instant> ordered) throws IOException {
-List<Long> longest = new ArrayList<>(Collections.nCopies(ordered.size() + 1, 0L));
-for (String[] fields : logged(run)) {
-Instant ended = Instant.ofEpochSecond(Long.parseLong(fields[4]), Long.parseLong(fields[5]) * 1000);
-int period = (int) ordered.stream().filter(ended::isAfter).count();
-longest.set(period, Math.max(longest.get(period), Math.ceilDiv(Long.parseLong(fields[2]), 1000)));
-}
-return longest;
-}
+        /**
+         * The longest wait that ended before the first handoff was ordered, and then after each. The first is pgbench's own start: its
+         * one thread prepares each client's statement in turn, while transactions fall due.
+         */
+        private List<Long> longestMillis(Pgbench run, List<Instant> ordered) throws IOException {
+            List<Long> longest = new ArrayList<>(Collections.nCopies(ordered.size() + 1, 0L));
+            for (String[] fields : logged(run)) {
+                Instant ended = Instant.ofEpochSecond(Long.parseLong(fields[4]), Long.parseLong(fields[5]) * 1000);
+                int period = (int) ordered.stream().filter(ended::isAfter).count();
+                longest.set(period, Math.max(longest.get(period), Math.ceilDiv(Long.parseLong(fields[2]), 1000)));
+            }
+            return longest;
+        }
 
         /** The ways take turns. Gives each round's medians. */
         private List<Map<String, Double>> time(String mode, Map<String, Shards> ways) throws IOException {
@@ -211,13 +211,16 @@ return longest;
 
         /** Ascending. Under a fixed rate, each counts from when its transaction was due. */
         private double[] loggedMicros(Pgbench run) throws IOException {
-            return logged(run).stream().mapToDouble(fields -> Double.parseDouble(fields[2])).sorted().toArray();
-}
+            return logged(run).stream()
+                    .mapToDouble(fields -> Double.parseDouble(fields[2]))
+                    .sorted()
+                    .toArray();
+        }
 
-private List<String[]> logged(Pgbench run) throws IOException {
-try (Stream<String> lines = Files.lines(log("." + run.process().pid()))) {
-return lines.map(line -> line.split(" ", -1)).toList();
-}
+        private List<String[]> logged(Pgbench run) throws IOException {
+            try (Stream<String> lines = Files.lines(log("." + run.process().pid()))) {
+                return lines.map(line -> line.split(" ", -1)).toList();
+            }
         }
 
         private Path log(String ending) {

@@ -19,7 +19,7 @@ record Admission(
         @Nullable LayoutId layout,
         boolean old,
         long gaps,
-@Nullable String passDigest,
+        @Nullable String passDigest,
         List<LinkState> links) {
 
     /** @param open the store is the authority for every slice */

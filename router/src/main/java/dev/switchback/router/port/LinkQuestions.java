@@ -1,7 +1,6 @@
 package dev.switchback.router.port;
 
 import dev.switchback.protocol.access.Token;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
 import java.util.List;
@@ -18,7 +17,7 @@ final class LinkQuestions {
     private final Map<LinkOf, Pass> passes = new ConcurrentHashMap<>();
 
     /** A new store that is built again has another. */
-private record Pass(String digest, String secret) {}
+    private record Pass(String digest, String secret) {}
 
     LinkQuestions(Cluster cluster) {
         this.cluster = cluster;
@@ -31,11 +30,11 @@ private record Pass(String digest, String secret) {}
 
     /** Takes in the routes as the stores have them, since the controllers hear of a handoff later, and may be down. */
     CompletableFuture<?> learnRoutes(String dataset, int link) {
-if (!passes.containsKey(new LinkOf(dataset, link))) {
-// If this is a cutover, the sessions would otherwise have to enter the new store twice.
-var _ = once(new PortRequest(dataset, link, List.of(), new PortRequest.Pass()));
-}
-return once(new PortRequest(dataset, link, List.of(), new PortRequest.Routes()));
+        if (!passes.containsKey(new LinkOf(dataset, link))) {
+            // If this is a cutover, the sessions would otherwise have to enter the new store twice.
+            var _ = once(new PortRequest(dataset, link, List.of(), new PortRequest.Pass()));
+        }
+        return once(new PortRequest(dataset, link, List.of(), new PortRequest.Routes()));
     }
 
     /** Null until an agent has given it, which this asks one to do. */

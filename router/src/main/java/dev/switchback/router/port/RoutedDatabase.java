@@ -106,8 +106,9 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         }
         List<Admission.LinkState> mirrored =
                 links.stream().filter(link -> !link.alone()).toList();
-        String pass =
-                admission.old() || mirrored.isEmpty() ? "" : shared.questions().pass(dataset(), mirrored.getFirst(), admission.passDigest());
+        String pass = admission.old() || mirrored.isEmpty()
+                ? ""
+                : shared.questions().pass(dataset(), mirrored.getFirst(), admission.passDigest());
         return pass == null ? null : new RoutedEntry(dataset(), admission, mirrored, pass, shared);
     }
 

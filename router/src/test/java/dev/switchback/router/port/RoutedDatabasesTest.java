@@ -1,6 +1,5 @@
 package dev.switchback.router.port;
 
-import dev.switchback.protocol.access.Token;
 import static dev.switchback.router.port.FakeCluster.NEW;
 import static dev.switchback.router.port.FakeCluster.OLD;
 import static dev.switchback.router.port.FakeCluster.servedBy;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.Verdict;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** Where each database name leads, and what its sessions ask of the agents. */
 class RoutedDatabasesTest {
-private String pass = "secret";
+    private String pass = "secret";
     private static final List<Epoch> EPOCHS = Collections.nCopies(16, new Epoch(5));
 
     private final FakeCluster cluster = new FakeCluster();
@@ -134,20 +134,20 @@ private String pass = "secret";
     }
 
     @Test
-void aPassServesUntilTheNewStoreHasAnother() {
-cluster.links = List.of(servedBy(NEW), servedBy(NEW));
-assertThat(enter("orders.0of2", false, true)).isNull();
-cluster.answer(new DataReply.Pass(pass));
-assertThat(enter("orders.0of2", false, true).sealPass()).isEqualTo("secret");
+    void aPassServesUntilTheNewStoreHasAnother() {
+        cluster.links = List.of(servedBy(NEW), servedBy(NEW));
+        assertThat(enter("orders.0of2", false, true)).isNull();
+        cluster.answer(new DataReply.Pass(pass));
+        assertThat(enter("orders.0of2", false, true).sealPass()).isEqualTo("secret");
 
-pass = "rebuilt";
+        pass = "rebuilt";
 
-assertThat(enter("orders.0of2", false, true)).isNull();
-cluster.answer(new DataReply.Pass(pass));
-assertThat(enter("orders.0of2", false, true).sealPass()).isEqualTo("rebuilt");
-}
+        assertThat(enter("orders.0of2", false, true)).isNull();
+        cluster.answer(new DataReply.Pass(pass));
+        assertThat(enter("orders.0of2", false, true).sealPass()).isEqualTo("rebuilt");
+    }
 
-@Test
+    @Test
     void aLandingIsRefusedOnlyIfItCertainlyDidNotHappen() {
         cluster.links = List.of(servedBy(NEW), servedBy(NEW));
         assertThat(enter("orders.0of2", false, true)).isNull();
@@ -175,7 +175,13 @@ assertThat(enter("orders.0of2", false, true).sealPass()).isEqualTo("rebuilt");
     private Entry enter(String name, boolean old, boolean open) {
         Database database = databases.named(name);
         Admission admission = new Admission(
-                "gate", false, old ? OLD : NEW, old, 0, old ? null : Token.hashOf(pass), List.of(new Admission.LinkState(0, open, false, EPOCHS)));
+                "gate",
+                false,
+                old ? OLD : NEW,
+                old,
+                0,
+                old ? null : Token.hashOf(pass),
+                List.of(new Admission.LinkState(0, open, false, EPOCHS)));
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
     }
 

@@ -95,6 +95,11 @@ public interface Feed {
 
     Sessions sessions();
 
+    /** Counts the copy as done, for a shard whose records another has sent already. */
+    void skipCopy(LayoutId layout);
+
+    List<List<String>> misfitsAfter(LayoutId layout, @Nullable List<String> key, int most);
+
     Checkpoints checkpoints(LayoutId layout);
 
     Source source(LayoutId layout);

@@ -5,6 +5,7 @@ import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Feeders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
@@ -46,7 +47,7 @@ public interface StoreDriver extends AutoCloseable {
     Shard open(DatasetOrders dataset, int shard);
 
     /** One shard's part of a search index. */
-    Feed openFeed(DatasetOrders dataset, int shard, String index);
+    Feed openFeed(String dataset, Feeders feeders, int shard, String index);
 
     /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
     Feed.Sample sampleDocuments(IndexInspection request);

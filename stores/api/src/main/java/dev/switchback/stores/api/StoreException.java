@@ -23,6 +23,9 @@ public final class StoreException extends RuntimeException {
     /** The code of a {@code NOT_READY} step that waits for the readmits of the server's other links. */
     public static final String OTHER_LINKS = "other_links";
 
+    /** The code of a contract that waits until the new store feeds the dataset's indexes. */
+    public static final String INDEX_FOLLOWING = "index_following";
+
     /** The code of an {@code UNREACHABLE} shard whose address leads to another shard. */
     public static final String WRONG_SHARD = "wrong_shard";
 

@@ -10,6 +10,7 @@ import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Feeders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -309,8 +310,10 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
-    public Feed openFeed(DatasetOrders dataset, int shard, String index) {
-        return new PostgresFeed(site(dataset, dataset.store(), shard, null), pulse(dataset.store(), shard), index);
+    public Feed openFeed(String dataset, Feeders feeders, int shard, String index) {
+        Site site =
+                new Site(server(dataset, feeders.store(), shard, null), Names.of(dataset), feeders.slicing(), shard);
+        return new PostgresFeed(site, pulse(feeders.store(), shard), index);
     }
 
     @Override

@@ -70,6 +70,11 @@ public record FeedInstaller(Site site) {
                             wanted.stream().noneMatch(layout -> layout.id().equals(id)))
                     .toList();
             added.forEach(layout -> createDocuments(session, scope, layout.id(), layout.plan()));
+            if (installed.moving()) {
+                // A new store may lack what only the query uses, and must then not take the index over.
+                added.forEach(layout -> session.execute(scope.with("layout", layout.id())
+                        .fill("SELECT FROM ${feed}.documents_${layout}('{}', NULL, NULL, 0)")));
+            }
             boolean feeding = !wanted.isEmpty()
                     || session.isTrue(
                             scope.fill("SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE index <> ?)"), orders.name());

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Source;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
@@ -25,6 +26,7 @@ import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Site;
@@ -253,13 +255,16 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public boolean leap(List<String> key, Version past) {
-        return calls.promptly(
-                        "SELECT ${feed}.leap(?::text[], ?, ?)",
+        return calls
+                .promptly(
+                        "SELECT ${feed}.leap(?::text[], ?, ?) WHERE to_regnamespace(${moveName}) IS NULL",
                         row -> row.getBoolean(1),
                         key,
                         past.epoch().value(),
                         past.counter())
-                .getFirst();
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> StoreException.notReady("in a move, no version may rise in one store alone"));
     }
 
     @Override
@@ -366,6 +371,17 @@ public final class PostgresFeed implements Feed {
     @Override
     public Verification verification(LayoutId layout) {
         return new PostgresVerification(calls, site, layout);
+    }
+
+    @Override
+    public void skipCopy(LayoutId layout) {
+        divide(layout);
+        calls.patiently(scope.render("index/feed#skip_copy"), _ -> true, layout.value());
+    }
+
+    @Override
+    public List<List<String>> misfitsAfter(LayoutId layout, @Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(site, site.names().feed() + ".standing_misfits", "layout = " + layout, key, most);
     }
 
     @Override

@@ -143,7 +143,8 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
         if (seen.has("disabled")) {
             return "it is still disabled; enable it, or run verify";
         }
-        return session.isTrue(statement("ready")) ? null : "the shard waits for its readmit, or for its new functions";
+        String ready = session.hasSchema(site.names().move()) ? "ready_in_a_move" : "ready";
+        return session.isTrue(statement(ready)) ? null : "the shard waits for its readmit, or for its new functions";
     }
 
     private List<Table.Column> fields(Session session) {

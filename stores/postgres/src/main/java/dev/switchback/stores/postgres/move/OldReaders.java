@@ -6,6 +6,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -40,6 +41,14 @@ record OldReaders(Site site) {
                     }
                 }));
         requireNoneUnaware(scope.with("unaware", scope.render("move/move_readers#unaware")));
+    }
+
+    void shutOutIndexes() {
+        try (Session session = site.server().foreground()) {
+            if (FeedFormat.exists(session, site.names())) {
+                session.begin("").commit(site.names().scope().render("index/feed#retire"));
+            }
+        }
     }
 
     private void requireNoneUnaware(Scope scope) {

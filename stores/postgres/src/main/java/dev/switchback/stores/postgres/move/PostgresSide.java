@@ -165,6 +165,7 @@ public record PostgresSide(
 
     @Override
     public void shutOutReaders() {
+        new OldReaders(site).shutOutIndexes();
         new OldReaders(site).shutOut(move.layout().id(), null);
     }
 

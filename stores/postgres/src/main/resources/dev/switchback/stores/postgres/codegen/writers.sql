@@ -44,7 +44,10 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.tell_port_of_index() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
-  PERFORM ${code}.tell_port(${feed}.ticket()::json);
+  -- In a move no write waits for an index.
+  IF to_regnamespace(${moveName}) IS NULL THEN
+    PERFORM ${code}.tell_port(${feed}.ticket()::json);
+  END IF;
   RETURN set_config(${toldOfIndex}, 'on', true) IS NOT NULL;
 END $switchback$;
 

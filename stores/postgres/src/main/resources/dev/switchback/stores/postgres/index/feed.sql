@@ -247,6 +247,18 @@ ${advance}
   AND EXISTS (SELECT FROM ${feed}.layouts WHERE ${own} AND round = _round FOR SHARE)
 RETURNING set_config('synchronous_commit', 'off', true)
 
+-- name: skip_copy
+-- The first range takes the count, which status shows.
+UPDATE ${feed}.ranges r SET copied = true, copied_records = CASE id WHEN 1 THEN total_records ELSE 0 END
+FROM ${feed}.layouts l WHERE l.layout = ? AND r.layout = l.layout RETURNING 1
+
+-- name: retire
+-- For a move's old store, which is about to miss writes. With no layout it answers no search, and no orders are late
+-- enough to attach one again.
+UPDATE ${feed}.indexes SET epoch = 9223372036854775807, released = true, open = false, serving = NULL, turn = turn + 1
+WHERE NOT released;
+DELETE FROM ${feed}.layouts;
+
 -- name: note_differences
 INSERT INTO ${feed}.differences SELECT l.layout, label, kind, l.round FROM ${feed}.layouts l, unnest(?::text[], ?::text[]) d(label, kind) WHERE l.layout = ?
 ON CONFLICT (layout, label) DO UPDATE SET kind = excluded.kind, round = excluded.round RETURNING 1

@@ -31,6 +31,12 @@ DECLARE
   _stream refcursor;
   _query text;
 BEGIN
+  -- A move's old store that has handed the layout on would take later records for deleted.
+  IF to_regnamespace(${moveName}) IS NOT NULL THEN
+    IF NOT EXISTS (SELECT FROM ${feed}.layouts WHERE layout = _layout) THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'this store does not feed the index';
+    END IF;
+  END IF;
   asked := cardinality(_parts) / ${keyWidth};
   passed := 0;
   bytes := 0;

@@ -136,6 +136,10 @@ FROM ${feed}.layouts l, LATERAL (SELECT ${now} OFFSET 0) seen(now) WHERE layout 
 SELECT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time())
    AND (EXISTS (SELECT FROM ${state}.mirror) OR NOT ${outdated})
 
+-- name: ready_in_a_move
+-- Until its links are reconciled, a restored disk lacks writes that the other store will give back.
+SELECT bool_and(NOT reconciling AND EXISTS (SELECT FROM ${code}.valid_fences f WHERE f.link = l.link)) FROM ${move}.links l
+
 -- name: note_stale
 -- Taking the change back would not take back the documents that were made meanwhile.
 UPDATE ${feed}.layouts SET source = source || '{"stale": true}' WHERE layout = ? RETURNING 1

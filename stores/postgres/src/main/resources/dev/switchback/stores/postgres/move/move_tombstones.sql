@@ -66,6 +66,10 @@ DECLARE
   _skip bigint := _size;
   _upto ${code}.key;
 BEGIN
+  -- An index may yet have to be sent a delete, and that needs its version.
+  IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
+    RETURN NULL;
+  END IF;
   _upto := (SELECT ROW(t.*)::${code}.key FROM (${versionKeyAfterSkip}) t);
   DELETE FROM ${state}.versions WHERE ctid = ANY (ARRAY(
     SELECT held.ctid FROM (SELECT (key).*, epoch, counter FROM unnest(${code}.versions_between(_link, _after, _upto))
