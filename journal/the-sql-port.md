@@ -52,6 +52,31 @@ A trace under heavy load showed four steps in a row after the store had closed: 
 In traces at a load of 160 to 175, where plain transactions took 40 ms and more, a handoff went from 290 to 380 ms between the gate and the first commits to 120 to 180. The rates differed, at 400 and 100 a second, so that is
 only a hint. Three quiet runs afterwards gave 111, 176 and 492 ms, so the target is still missed, and the worst run is not explained. The first write on a new backend is still cold, and a mirror takes no write that could warm it.
 
+The benchmark had taken the longest wait of its whole run. That includes pgbench's own start, when its one thread prepares each client's statement in turn: 163 ms in one trace, before any handoff.
+It now gives that apart, and each handoff's longest wait. The servers' logs then showed that after a cutover every session entered the new store twice, because the router
+asked for the pass only once it knew the epochs. It now knows a pass by its digest, and asks while the stores are closed.
+
+| One run of each on the quiet machine | Each handoff's longest wait, ms | Median write, ms |
+|---|---|---|
+| Before | 546, 212, 130, 114, 111, 116, 107, 106, 94, 247 | 14.4 |
+| With the pass at hand | 126, 125, 91, 103, 75, 91, 76, 93, 94, 98 | 10.5 |
+
+Rollbacks and the median gained too, which the change cannot cause, so much of that is the host. In another run it was so busy that the fixed rate was past its capacity, and waits grew to 9.7 s.
+**The target is still missed.** What is left is a chain of cold calls. These are from four handoffs on that machine, with statements logged:
+
+| Step | ms |
+|---|---|
+| The close, which waits for open transactions | 4 to 24 |
+| At a cutover, the old store's fingerprint | 24 to 34 |
+| The open | 3 to 18 |
+| From there until the first session enters | 10 to 29 |
+| `enter` | 5 to 20 |
+| The first `UPDATE` | 3 to 31 |
+| The first landing | 12 to 36 |
+
+Not built: reading the fingerprint beside the drain, and turning the gate by renaming its view wherever no dump holds it, which would reset no plan. Reading the fingerprint before the close would be
+wrong, since the close may wait for a transaction that alters a table.
+
 ## Memory
 Messages over 16 KiB stream, but for SQL text, which the lexer needs whole. Each side stops being read at 32 KiB. A transaction is kept for sending again up to 256 KiB, and past that the port first waits for the gate's answer.
 Eighty idle sessions with a prepared statement each took 10 kB of heap apiece, and count 12 KiB. The 12 KiB for TLS is the figure of the routers' HTTP connections, and was not measured again.
