@@ -6,7 +6,7 @@ import dev.switchback.agent.move.Ends;
 import dev.switchback.agent.move.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
 import dev.switchback.agent.throttle.Hops;
-import dev.switchback.agent.throttle.SharedPace;
+import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.traffic.Serving;
@@ -104,7 +104,7 @@ final class Shards implements AutoCloseable {
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
     private final Hops hops = new Hops();
-    private final SharedPace sharedPace = new SharedPace();
+    private final Governor governor = new Governor();
     private final Signal newOrders = new Signal();
     private final Loops loops = new Loops();
     private final Map<Id, ShardTarget> workers = new ConcurrentHashMap<>();
@@ -367,7 +367,7 @@ final class Shards implements AutoCloseable {
                     threads,
                     admission.ofShard(dataset.name(), index),
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
-                    new WriteLatency(hops, sharedPace),
+                    new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
                 Ends ends = Ends.open(driver, dataset, index, threads);

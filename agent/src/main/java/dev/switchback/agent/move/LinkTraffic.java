@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.traffic.Confirmer;
 import dev.switchback.agent.traffic.Serving;
@@ -28,6 +29,7 @@ public final class LinkTraffic implements Serving {
     private final Ends ends;
 
     private final Admission admission;
+    private final WriteLatency latency;
     private final LinkConfirmer ofOld;
     private final Map<LayoutId, Traffic> traffic = new HashMap<>();
 
@@ -35,6 +37,7 @@ public final class LinkTraffic implements Serving {
         this.ends = ends;
         boolean detached = LinkWork.stage(orders) == MigrationOrders.Stage.DETACHED;
         this.admission = shared.admission();
+        this.latency = shared.latency();
         this.ofOld = new LinkConfirmer(ends, detached);
         for (End end : detached ? List.of(ends.old()) : ends.both()) {
             Confirmer confirmer = end.equals(ends.old()) ? ofOld : new NewStoreConfirmer(ends, orders.slicing());
@@ -63,7 +66,8 @@ public final class LinkTraffic implements Serving {
     @Override
     public CompletableFuture<DataReply> settle(SettleRequest request) {
         if (request.layout().equals(ends.old().layout())) {
-            return apart(() -> ofOld.settle(request));
+            CompletableFuture<DataReply> reply = apart(() -> ofOld.settle(request));
+            return request.transaction() == 0 ? reply : timed(reply);
         }
         String why = "a transaction of the new store must go through a router's SQL port";
         return CompletableFuture.completedFuture(
@@ -90,12 +94,12 @@ public final class LinkTraffic implements Serving {
             case PortRequest.Decide(var seal) -> apart(() -> new DataReply.Decided(commit.decide(seal)));
             // Not apart, whose 503 would have it sent again.
             case PortRequest.Land(var sealed) ->
-                admission.admit(
+                timed(admission.admit(
                         sealed.parts().stream()
                                 .filter(Objects::nonNull)
                                 .mapToInt(String::length)
                                 .sum(),
-                        () -> Admission.onOwnThread(() -> new DataReply.Decided(commit.land(sealed))));
+                        () -> Admission.onOwnThread(() -> new DataReply.Decided(commit.land(sealed)))));
         };
     }
 
@@ -127,6 +131,13 @@ public final class LinkTraffic implements Serving {
         if (traffic.containsKey(ends.next().layout())) {
             ends.resolver().keepRunning();
         }
+    }
+
+    /** An SQL client waits for its commit to reach the other store, as a routed write does. */
+    private CompletableFuture<DataReply> timed(CompletableFuture<DataReply> reply) {
+        long began = System.nanoTime();
+        var _ = reply.thenRun(() -> latency.record(System.nanoTime() - began));
+        return reply;
     }
 
     /** For a call that blocks, and that changes nothing if it fails. */

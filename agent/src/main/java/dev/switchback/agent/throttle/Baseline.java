@@ -1,23 +1,48 @@
 package dev.switchback.agent.throttle;
 
-/** What a measure of the writes is without the throttled work, for the throttle cannot make it better than that. */
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** What a shard's writes were like in the latest {@link Rests}. No throttle can make them better than that. */
 final class Baseline {
-    private final double memorySeconds;
-    private double whenQuiet;
-    private double lately;
+    /** Stalls are rare, so it takes many rests to tell how rare. */
+    private static final int RESTS_KEPT = 30;
 
-    Baseline(double memorySeconds) {
-        this.memorySeconds = memorySeconds;
+    /** The fewest whose median outvotes one bad moment. */
+    private static final int RESTS_FOR_THE_P90 = 3;
+
+    private final Deque<Writes> latestFirst = new ArrayDeque<>();
+    private final Deque<Double> latestP90s = new ArrayDeque<>();
+
+    /**
+     * The writes from {@code before} the work cast the first vote. So one rest never raises the p90: it may still have had the
+     * work's queue, and by the next the work has slowed down for that.
+     */
+    Baseline(Writes before) {
+        latestP90s.add(before.percentileMillis(90));
     }
 
-    void observe(double measure, double seconds, boolean quiet) {
-        double weight = Math.min(1, seconds / memorySeconds);
-        lately += (measure - lately) * weight;
-        // Work never makes writes quicker, so a bad moment while quiet is forgotten once they do better beside it.
-        whenQuiet = quiet ? whenQuiet + (measure - whenQuiet) * weight : Math.min(whenQuiet, lately);
+    void add(Writes rest) {
+        if (rest.count() > 0) {
+            keep(latestFirst, rest, RESTS_KEPT);
+            keep(latestP90s, rest.percentileMillis(90), RESTS_FOR_THE_P90);
+        }
     }
 
-    double value() {
-        return whenQuiet;
+    private static <T> void keep(Deque<T> latest, T next, int most) {
+        latest.addFirst(next);
+        if (latest.size() > most) {
+            latest.removeLast();
+        }
+    }
+
+    double p90Millis() {
+        return latestP90s.stream().sorted().toList().get((latestP90s.size() - 1) / 2);
+    }
+
+    double shareOver(double limitMillis) {
+        List<Integer> stalls = latestFirst.stream().flatMap(each -> each.stallsOver(limitMillis).stream()).toList();
+        return Writes.withoutAFreak(stalls, 0) / Math.max(1, latestFirst.stream().mapToInt(Writes::count).sum());
     }
 }

@@ -2,117 +2,161 @@ package dev.switchback.agent.throttle;
 
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Says when a shard's next chunk may run, and how large it is, as the {@link Pace} allows. */
+/** One shard's side of the throttle: it judges the shard's writes for the {@link Governor}, and says when a chunk may run and how large. */
 public final class Permits {
-    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
-    private static final long RECHECK_MILLIS = 50;
+    private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
-    private final Pace pace;
-    private double recordsPerSecond;
-    private long nextChunkNanos = System.nanoTime();
-    private int busy;
-    private boolean working;
+    private final WriteLatency latency;
+    private final Governor governor;
+    private final Cap cap = new Cap();
+    private volatile double targetMillis = Throttle.DEFAULT.targetP99Millis();
+    private volatile @Nullable Stint stint;
 
-    public Permits(SharedPace shared) {
-        pace = new Pace(shared);
+    public Permits(WriteLatency latency) {
+        this.latency = latency;
+        governor = latency.governor();
     }
 
-    public synchronized void limit(Throttle throttle, int shards) {
-        pace.limit(throttle);
-        double cap = (double) throttle.maxRecordsPerSecond() / shards;
-        if (cap != recordsPerSecond) {
-            recordsPerSecond = cap;
-            nextChunkNanos = System.nanoTime();
+    public void limit(Throttle throttle, int shards) {
+        targetMillis = throttle.targetP99Millis();
+        // Under a cap the level is tried only for moments, so lifting the cap would otherwise start with a burst.
+        if (cap.set((double) throttle.maxRecordsPerSecond() / shards) && working()) {
+            governor.restart();
         }
     }
 
-    synchronized void observe(WriteLatency.Interval writes, Duration replicaLag) {
-        if (working) {
-            pace.observe(writes, replicaLag);
-            notifyAll();
-        } else {
-            pace.observeIdle(writes);
+    /** One at a time. */
+    public Stint begin(Pace.Work work) {
+        Stint begun = new Stint(work);
+        stint = begun;
+        return begun;
+    }
+
+    public boolean working() {
+        return stint != null;
+    }
+
+    public Optional<String> slowed() {
+        return Optional.ofNullable(stint).flatMap(Stint::slowed);
+    }
+
+    void observe(Duration replicaLag) {
+        Stint current = stint;
+        if (current != null && !isOff()) {
+            current.observe(replicaLag);
         }
     }
 
-    public synchronized boolean working() {
-        return working;
+    private boolean isOff() {
+        return targetMillis == 0;
     }
 
-    public synchronized Optional<String> slowed() {
-        if (!working) {
-            return Optional.empty();
+    /** One stretch of one kind of work. What it learns is not kept, since a step between two may change what writes cost. */
+    public final class Stint implements AutoCloseable {
+        private final long beganNanos = System.nanoTime();
+        private final Governor.Seat seat = governor.join();
+        private final Pace pace;
+        private final Baseline baseline = new Baseline(latency.between(beganNanos - Tail.WINDOW_NANOS, beganNanos));
+        private long observedNanos = beganNanos;
+        private volatile Tail tail = Tail.of(targetMillis, baseline);
+        private volatile @Nullable String reason;
+
+        private Stint(Pace.Work work) {
+            pace = new Pace(work);
         }
-        return pace.slowed()
-                .or(() -> recordsPerSecond > 0 ? Optional.of("at the rate limit") : Optional.empty())
-                .or(() -> pace.isHeldBackByOthers()
-                        ? Optional.of("the agent's shards share one budget")
-                        : Optional.empty());
-    }
 
-    /** A rest among many shards may be long, so it ends as soon as the share has grown or the work is no longer wanted. */
-    public void rest(Duration took, BooleanSupplier goOn) throws InterruptedException {
-        long began = System.nanoTime();
-        for (Duration left = restAfter(took);
-                left.isPositive() && goOn.getAsBoolean();
-                left = restAfter(took).minusNanos(System.nanoTime() - began)) {
-            Thread.sleep(Collections.min(List.of(left, LONGEST_SLEEP)));
-        }
-    }
-
-    synchronized int probeSpacing() {
-        return pace.probeSpacing();
-    }
-
-    /** The size of the chunk to run, or 0 to stop. */
-    public synchronized int takeTurn(BooleanSupplier goOn) throws InterruptedException {
-        while (goOn.getAsBoolean()) {
-            long now = System.nanoTime();
-            long early = recordsPerSecond > 0 ? nextChunkNanos - now : 0;
-            if (early <= 0 && busy < pace.streams()) {
-                int size = pace.chunkSize(recordsPerSecond);
-                busy++;
-                // A little credit makes up for late wake-ups, without a burst after a long pause.
-                nextChunkNanos =
-                        Math.max(nextChunkNanos, now - TimeUnit.MILLISECONDS.toNanos(RECHECK_MILLIS)) + nanosFor(size);
-                return size;
+        /**
+         * Waits for a turn and runs a chunk, which takes a size and returns how many records it passed. If it passed any, the
+         * {@code follower} gets the same size and turn. False if the chunk returned less than 0, or was no longer wanted.
+         */
+        public boolean run(IntUnaryOperator chunk, IntConsumer follower, BooleanSupplier wanted) throws InterruptedException {
+            int size = cap.take(Pace.LARGEST_CHUNK, wanted);
+            boolean off = isOff();
+            Governor.Turn turn = off || size == 0 ? null : governor.take(seat, wanted);
+            if (size == 0 || (turn == null && !off)) {
+                return false;
             }
-            wait(early > 0 ? Math.clamp(TimeUnit.NANOSECONDS.toMillis(early), 1, RECHECK_MILLIS) : RECHECK_MILLIS);
+            int records = 0;
+            try {
+                int asked = off ? size : Math.min(size, nextSize());
+                long began = System.nanoTime();
+                records = chunk.applyAsInt(asked);
+                chunkTook(size, records, (System.nanoTime() - began) / 1e6);
+                if (records > 0) {
+                    follower.accept(asked);
+                }
+                return records >= 0;
+            } finally {
+                if (turn != null) {
+                    governor.giveBack(turn, records >= 0);
+                }
+            }
         }
-        return 0;
-    }
 
-    public synchronized void chunkTook(int size, int records, Duration took) {
-        pace.chunkTook(size, records, took);
-    }
+        private synchronized int nextSize() {
+            return pace.nextSize();
+        }
 
-    private synchronized Duration restAfter(Duration took) {
-        return pace.restAfter(took);
-    }
+        private void chunkTook(int size, int records, double millis) {
+            cap.chunkTook(size, records, millis / 1000);
+            if (records > 0) {
+                synchronized (this) {
+                    pace.chunkTook(records, millis, tail.slowMillis());
+                }
+            }
+        }
 
-    public synchronized void endTurn(int unusedRecords) {
-        busy--;
-        nextChunkNanos -= nanosFor(unusedRecords);
-        notifyAll();
-    }
+        /** For one thread. */
+        private void observe(Duration replicaLag) {
+            Rests.Quiet rest = governor.latestRest();
+            if (governor.isResting()) {
+                return;
+            }
+            if (rest != null && rest.toNanos() - observedNanos > 0) {
+                baseline.add(latency.between(rest.fromNanos(), rest.toNanos()));
+                observedNanos = rest.toNanos();
+            }
+            tail = Tail.of(targetMillis, baseline);
+            long now = System.nanoTime();
+            Writes latest = latency.between(observedNanos, now);
+            if (latest.count() > 0) {
+                observedNanos = now;
+                steer(latest, spent(now), replicaLag);
+            }
+        }
 
-    private long nanosFor(int records) {
-        return recordsPerSecond > 0 ? (long) (records * 1e9 / recordsPerSecond) : 0;
-    }
+        private double spent(long now) {
+            long from = now - Tail.WINDOW_NANOS;
+            return tail.spent(latency.between(from, beganNanos), latency.between(Math.max(from, beganNanos), now));
+        }
 
-    public synchronized void begin(Pace.Work work) {
-        pace.begin(work);
-        working = true;
-    }
+        private void steer(Writes latest, double spent, Duration replicaLag) {
+            boolean lags = replicaLag.compareTo(LAG_LIMIT) > 0;
+            double mostStreams = lags ? 0 : Pace.STREAMS * (1 - spent * spent);
+            governor.steer(seat, new Governor.Sample(tail.pressure(latest), mostStreams, latest.percentileMillis(90)));
+            if (lags) {
+                reason = "replica lag " + replicaLag.toSeconds() + " s";
+            } else if (mostStreams < 2) {
+                reason = "too many writes have lately taken over %.0f ms".formatted(tail.slowMillis());
+            } else {
+                reason = governor.holdsBack(seat) ? "writes are queueing, p99 %.0f ms".formatted(latest.percentileMillis(99)) : null;
+            }
+        }
 
-    public synchronized void end() {
-        pace.end();
-        working = false;
+        private Optional<String> slowed() {
+            return Optional.ofNullable(isOff() ? null : reason).or(() -> cap.isSet() ? Optional.of("at the rate limit") : Optional.empty());
+        }
+
+        @Override
+        public void close() {
+            stint = null;
+            governor.leave(seat);
+        }
     }
 }

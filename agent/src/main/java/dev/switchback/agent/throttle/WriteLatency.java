@@ -1,59 +1,28 @@
 package dev.switchback.agent.throttle;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** How long a shard's writes take, as their clients see it. */
-public final class WriteLatency implements AutoCloseable {
+/** How long a shard's latest writes took, as their clients saw it. */
+public final class WriteLatency {
+    private static final int MOST_KEPT = 1 << 16;
 
-    private static final Histogram NONE = new Histogram(0);
-
-    private final AtomicBoolean written = new AtomicBoolean();
-    private final Recorder recorder = new Recorder(2);
-    private final List<WriteLatency> forks = new CopyOnWriteArrayList<>();
     private final Hops hops;
-    private final SharedPace shared;
-    private final @Nullable WriteLatency source;
+    private final Governor governor;
 
-    /** The writes of a stretch of time. The percentiles are 0 when there were none. */
-    record Interval(Histogram micros, double seconds) {
-        long writes() {
-            return micros.getTotalCount();
-        }
+    // A ring, which grows until it holds a window. Arrays give the collector nothing to trace.
+    private long[] endedNanos = new long[16];
+    private float[] millis = new float[16];
+    private long recorded;
+    private int kept;
 
-        double percentileMillis(double percentile) {
-            return micros.getValueAtPercentile(percentile) / 1000.0;
-        }
-
-        long slowerThan(double millis) {
-            return writes() - micros.getCountBetweenValues(0, (long) (millis * 1000));
-        }
-    }
-
-    public WriteLatency(Hops hops, SharedPace shared) {
-        this(hops, shared, null);
-    }
-
-    private WriteLatency(Hops hops, SharedPace shared, @Nullable WriteLatency source) {
-        this.shared = shared;
+    public WriteLatency(Hops hops, Governor governor) {
         this.hops = hops;
-        this.source = source;
+        this.governor = governor;
     }
 
-    /** The budget that these writes help to steer. */
-    public SharedPace shared() {
-        return shared;
-    }
-
-    /** The same writes for another throttle, which takes intervals of its own until it is closed. */
-    public WriteLatency fork() {
-        WriteLatency fork = new WriteLatency(hops, shared, this);
-        forks.add(fork);
-        return fork;
+    /** The one that these writes help to steer. */
+    Governor governor() {
+        return governor;
     }
 
     /** A write that came through a router, and spent this long in the agent. */
@@ -61,21 +30,47 @@ public final class WriteLatency implements AutoCloseable {
         recordWhole(nanos + hops.unseenNanos());
     }
 
-    void recordWhole(long nanos) {
-        recorder.recordValue(nanos / 1000);
-        written.set(true);
-        forks.forEach(fork -> fork.recordWhole(nanos));
-    }
-
-    /** The writes since the last call, which was this long ago. */
-    Interval take(double seconds) {
-        return new Interval(written.getAndSet(false) ? recorder.getIntervalHistogram() : NONE, seconds);
-    }
-
-    @Override
-    public void close() {
-        if (source != null) {
-            source.forks.remove(this);
+    synchronized void recordWhole(long nanos) {
+        long now = System.nanoTime();
+        if (kept == millis.length && kept < MOST_KEPT && now - endedNanos[place(recorded)] < Tail.WINDOW_NANOS) {
+            grow();
         }
+        endedNanos[place(recorded)] = now;
+        millis[place(recorded)] = nanos / 1e6f;
+        recorded++;
+        kept = Math.min(kept + 1, millis.length);
+    }
+
+    /** With the ring written twice over, each write is at its place in the longer one. */
+    private void grow() {
+        endedNanos = Arrays.copyOf(endedNanos, 2 * kept);
+        millis = Arrays.copyOf(millis, 2 * kept);
+        System.arraycopy(endedNanos, 0, endedNanos, kept, kept);
+        System.arraycopy(millis, 0, millis, kept, kept);
+    }
+
+    /** Those that ended after the one moment, and by the other. */
+    synchronized Writes between(long fromNanos, long toNanos) {
+        long end = firstAfter(toNanos, recorded);
+        long first = firstAfter(fromNanos, end);
+        long[] ends = new long[(int) (end - first)];
+        float[] times = new float[ends.length];
+        for (int i = 0; i < ends.length; i++) {
+            ends[i] = endedNanos[place(first + i)];
+            times[i] = millis[place(first + i)];
+        }
+        return new Writes(ends, times);
+    }
+
+    private long firstAfter(long nanos, long atMost) {
+        long number = atMost;
+        while (number > recorded - kept && endedNanos[place(number - 1)] - nanos > 0) {
+            number--;
+        }
+        return number;
+    }
+
+    private int place(long number) {
+        return (int) number & (millis.length - 1);
     }
 }

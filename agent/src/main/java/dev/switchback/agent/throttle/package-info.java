@@ -1,6 +1,6 @@
 /**
  * Decides how fast the copy and verification may go. A caller records the time of each write, and runs its chunks
- * through {@link Streams}.
+ * under {@link Permits}.
  */
 @NullMarked
 package dev.switchback.agent.throttle;

@@ -41,14 +41,14 @@ public final class Streams {
             throws InterruptedException {
         AtomicReference<RuntimeException> failure = new AtomicReference<>();
         BooleanSupplier goOn = () -> failure.get() == null && wanted.getAsBoolean();
-        permits.begin(work);
+        Permits.Stint stint = permits.begin(work);
         List<Thread> threads = IntStream.range(0, Pace.STREAMS)
                 .mapToObj(i -> Thread.ofPlatform()
                         .name(name + " " + work + " " + i)
                         .daemon()
                         .start(() -> {
                             try {
-                                stream(chunk, follower, goOn);
+                                stream(stint, chunk, follower, goOn);
                             } catch (RuntimeException e) {
                                 failure.compareAndSet(null, e);
                             } catch (InterruptedException stopped) {
@@ -56,12 +56,10 @@ public final class Streams {
                             }
                         }))
                 .toList();
-        try {
+        try (stint) {
             for (Thread thread : threads) {
                 thread.join();
             }
-        } finally {
-            permits.end();
         }
         RuntimeException failed = failure.get();
         if (failed != null) {
@@ -69,25 +67,11 @@ public final class Streams {
         }
     }
 
-    private void stream(IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier goOn)
+    private static void stream(Permits.Stint stint, IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier goOn)
             throws InterruptedException {
-        for (int size = permits.takeTurn(goOn); size > 0; size = permits.takeTurn(goOn)) {
-            int records = 0;
-            try {
-                long began = System.nanoTime();
-                records = attempt(chunk, size);
-                if (records == Mirror.NOTHING_FREE) {
-                    return;
-                }
-                permits.chunkTook(size, records, Duration.ofNanos(System.nanoTime() - began));
-                if (records > 0) {
-                    attempt(follower, size);
-                }
-                permits.rest(Duration.ofNanos(System.nanoTime() - began), goOn);
-            } finally {
-                // A chunk that outgrows its size is catching up with inserts, which no cap may keep it from.
-                permits.endTurn(size - Math.clamp(records, 0, size));
-            }
+        boolean more = true;
+        while (more) {
+            more = stint.run(size -> attempt(chunk, size), size -> attempt(follower, size), goOn);
         }
     }
 

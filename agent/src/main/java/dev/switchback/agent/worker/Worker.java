@@ -22,22 +22,20 @@ public final class Worker implements AutoCloseable {
     private final Trouble applying;
     private final Trouble tending;
     private final Trouble filling;
-    private final WriteLatency latency;
     private final Permits permits;
     private final Sampler sampler;
     private final Streams streams;
     private final Rate rate = new Rate();
 
     /** It asks nothing of the target before {@link #start}. */
-    public Worker(String name, WorkTarget target, WriteLatency writes, Signal news) {
+    public Worker(String name, WorkTarget target, WriteLatency latency, Signal news) {
         this.target = target;
         this.news = news;
         chores = new Chores(name, target::asked);
         applying = chores.newTrouble();
         tending = chores.newTrouble();
         filling = chores.newTrouble();
-        latency = writes.fork();
-        permits = new Permits(latency.shared());
+        permits = new Permits(latency);
         sampler = new Sampler(this::probe, latency, permits);
         streams = new Streams(permits);
     }
@@ -55,13 +53,10 @@ public final class Worker implements AutoCloseable {
                 });
     }
 
-    /** Stands in for the loops while they rest. To be called a few times a second. It does not wait. */
+    /** Stands in for the looks while they rest. To be called a few times a second. It does not wait. */
     public void tick() {
         if (chores.isResting() && target.callsForLook()) {
             chores.lookNow();
-        }
-        if (!mayRunChunks()) {
-            sampler.sampleSoFar();
         }
     }
 
@@ -133,6 +128,5 @@ public final class Worker implements AutoCloseable {
     @Override
     public void close() {
         chores.close();
-        latency.close();
     }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.agent.WholeShard;
 import dev.switchback.agent.throttle.Hops;
-import dev.switchback.agent.throttle.SharedPace;
+import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -155,7 +155,7 @@ class ShardTargetTest {
                 orders,
                 0,
                 new WholeShard(orders, 0, shard, (_, _) -> remnant, _ -> true, Optional::empty),
-                new WriteLatency(new Hops(), new SharedPace()),
+                new WriteLatency(new Hops(), new Governor()),
                 new ShadowReads(),
                 _ -> List.of(),
                 new Signal());

@@ -25,6 +25,10 @@ public final class Hooks {
         return scheduler().nanos();
     }
 
+    public static long currentTimeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime());
+    }
+
     public static void sleep(Duration time) throws InterruptedException {
         block(() -> false, time.toNanos());
     }

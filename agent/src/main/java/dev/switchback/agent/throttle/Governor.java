@@ -1,0 +1,202 @@
+package dev.switchback.agent.throttle;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives all of an agent's shards their turns. They may share a machine, so they share one {@link Level}, and a shard with more to
+ * do gets the turns that others leave. They may also not, so each has a level of its own too.
+ */
+public final class Governor {
+    /** A shard's own level bears more than the shared one, so that it holds back only a shard that is worse off than the rest. */
+    private static final double OWN_TOLERANCE = 1.5;
+
+    /** A chunk that takes longer is waiting for something, and keeps no other shard from its turn. No pause is longer either. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long RECHECK_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final List<Seat> seats = new ArrayList<>();
+    private final List<Turn> waiting = new ArrayList<>();
+    private final List<Turn> held = new ArrayList<>();
+    private final Level level = new Level();
+    private final List<Double> pressures = new ArrayList<>();
+    private Rests rests = new Rests();
+
+    /** One shard at work. The governor guards its fields. */
+    static final class Seat {
+        private final Level level = new Level();
+        private int busy;
+        private double p90Millis;
+    }
+
+    /**
+     * How a shard's writes have just fared.
+     *
+     * @param mostStreams what is left of its window's slow writes affords no more
+     */
+    record Sample(double pressure, double mostStreams, double p90Millis) {}
+
+    /** The right to run one chunk. Each waiter has its own signal, so that a turn wakes one thread. */
+    static final class Turn {
+        private final Seat seat;
+        private final Semaphore granted = new Semaphore(0);
+        private long beganNanos;
+        private boolean running;
+
+        private Turn(Seat seat) {
+            this.seat = seat;
+        }
+    }
+
+    synchronized Seat join() {
+        if (seats.isEmpty()) {
+            level.restart();
+            rests = new Rests();
+        }
+        seats.add(new Seat());
+        return seats.getLast();
+    }
+
+    synchronized void leave(Seat seat) {
+        seats.remove(seat);
+    }
+
+    synchronized void restart() {
+        level.restart();
+    }
+
+    synchronized int shardsAtWork() {
+        return seats.size();
+    }
+
+    synchronized boolean holdsBack(Seat seat) {
+        return level.isFalling() || isSqueezed(seat);
+    }
+
+    synchronized void steer(Seat seat, Sample sample) {
+        seat.level.steer(Math.min(Level.MOST_PRESSURE, sample.pressure() / OWN_TOLERANCE), sample.mostStreams());
+        seat.p90Millis = sample.p90Millis();
+        pressures.add(Math.min(Level.MOST_PRESSURE, sample.pressure()));
+        if (pressures.size() >= seats.size()) {
+            double mean = pressures.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+            level.steer(mean, (double) Pace.STREAMS * seats.size());
+            pressures.clear();
+        }
+        grant();
+    }
+
+    synchronized boolean isResting() {
+        double p90Millis = seats.stream().mapToDouble(seat -> seat.p90Millis).average().orElse(0);
+        // A rest costs little where little runs, and may show that there is no cause to go so slowly.
+        boolean doubt = seats.stream().filter(this::isSqueezed).count() * 2 >= seats.size();
+        return rests.advance(
+                held.stream().anyMatch(turn -> turn.running && !hangs(turn)),
+                doubt,
+                Math.min(PATIENCE_NANOS, (long) (2 * p90Millis * 1e6)));
+    }
+
+    synchronized Rests.@Nullable Quiet latestRest() {
+        return rests.latest();
+    }
+
+    private boolean isSqueezed(Seat seat) {
+        return Math.min(level.streams(), seat.level.streams()) < 1;
+    }
+
+    /** Null once the work is no longer wanted. */
+    @Nullable
+    Turn take(Seat seat, BooleanSupplier wanted) throws InterruptedException {
+        Turn turn = ask(seat);
+        boolean taken = false;
+        try {
+            while (!taken && wanted.getAsBoolean()) {
+                taken = turn.granted.tryAcquire(grant(), TimeUnit.NANOSECONDS);
+            }
+            taken = taken && wanted.getAsBoolean();
+            return taken ? turn : null;
+        } finally {
+            if (!taken) {
+                withdraw(turn);
+            }
+        }
+    }
+
+    /** After a chunk that {@code worked}, the turn is kept for the pause that each level asks for. */
+    void giveBack(Turn turn, boolean worked) throws InterruptedException {
+        long tookNanos = worked ? System.nanoTime() - turn.beganNanos : 0;
+        long sharedNanos;
+        long ownNanos;
+        synchronized (this) {
+            turn.running = false;
+            sharedNanos = pauseNanos(level, held.size(), tookNanos);
+            ownNanos = pauseNanos(turn.seat.level, turn.seat.busy, tookNanos);
+        }
+        try {
+            sleep(sharedNanos);
+            leaveToOtherShards(turn);
+            sleep(ownNanos - sharedNanos);
+        } finally {
+            withdraw(turn);
+        }
+    }
+
+    private static long pauseNanos(Level level, int busy, long tookNanos) {
+        return busy <= level.streams() ? 0 : Math.min(PATIENCE_NANOS, (long) (tookNanos * level.pause()));
+    }
+
+    private static void sleep(long nanos) throws InterruptedException {
+        if (nanos > 0) {
+            Thread.sleep(Duration.ofNanos(nanos));
+        }
+    }
+
+    private synchronized Turn ask(Seat seat) {
+        waiting.add(new Turn(seat));
+        return waiting.getLast();
+    }
+
+    private synchronized void leaveToOtherShards(Turn turn) {
+        held.remove(turn);
+        grant();
+    }
+
+    private synchronized void withdraw(Turn turn) {
+        if (!waiting.remove(turn)) {
+            turn.seat.busy--;
+            leaveToOtherShards(turn);
+        }
+    }
+
+    /** Starts the turns that may start, in the order of asking. Returns after how long to call again. */
+    private synchronized long grant() {
+        if (isResting()) {
+            long left = rests.nanosLeft();
+            return left > 0 ? Math.min(left, RECHECK_NANOS) : RECHECK_NANOS;
+        }
+        long busy = held.stream().filter(turn -> !hangs(turn)).count();
+        for (Iterator<Turn> next = waiting.iterator(); next.hasNext() && level.admits(busy); ) {
+            Turn turn = next.next();
+            if (turn.seat.level.admits(turn.seat.busy)) {
+                next.remove();
+                held.add(turn);
+                busy++;
+                turn.seat.busy++;
+                turn.running = true;
+                turn.beganNanos = System.nanoTime();
+                turn.granted.release();
+            }
+        }
+        return RECHECK_NANOS;
+    }
+
+    private static boolean hangs(Turn turn) {
+        return turn.running && System.nanoTime() - turn.beganNanos > PATIENCE_NANOS;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.switchback.agent.throttle;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Short breaks in all of an agent's work, which show how slow writes are without it. They begin by the wall clock, so agents
+ * whose shards share a machine rest together, and none takes another's work for the way that things are.
+ */
+final class Rests {
+    private static final long APART_MILLIS = 3_000;
+
+    /** It divides the other, so that an agent in doubt still meets the rest of them. */
+    private static final long APART_IN_DOUBT_MILLIS = 500;
+
+    private static final long QUIET_NANOS = Duration.ofMillis(80).toNanos();
+    private static final long QUIET_IN_DOUBT_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** The part of a rest in which no chunk ran, and the queue that chunks left had drained. */
+    record Quiet(long fromNanos, long toNanos) {}
+
+    private boolean draining;
+    private boolean inDoubt;
+    private long beganNanos;
+    private long askedMillis = System.currentTimeMillis();
+    private @Nullable Quiet latest;
+
+    /** Moves on, and says whether a rest is under way. {@code settleNanos} is how long a queue takes to drain. */
+    boolean advance(boolean chunksRun, boolean doubt, long settleNanos) {
+        long now = System.nanoTime();
+        long wallMillis = System.currentTimeMillis();
+        long apart = doubt ? APART_IN_DOUBT_MILLIS : APART_MILLIS;
+        // The work gets at least as long as the last rest took.
+        boolean mayRest = latest == null || now - latest.toNanos() >= latest.toNanos() - beganNanos;
+        if (!draining && mayRest && wallMillis / apart != askedMillis / apart) {
+            draining = true;
+            inDoubt = doubt;
+            beganNanos = now;
+        }
+        askedMillis = wallMillis;
+        if (draining && !chunksRun) {
+            draining = false;
+            latest = new Quiet(now + settleNanos, now + settleNanos + (inDoubt ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS));
+        }
+        return draining || nanosLeft() > 0;
+    }
+
+    /** 0 outside a rest, and while its end is not known. */
+    long nanosLeft() {
+        return latest == null ? 0 : Math.max(0, latest.toNanos() - System.nanoTime());
+    }
+
+    @Nullable
+    Quiet latest() {
+        return latest;
+    }
+}

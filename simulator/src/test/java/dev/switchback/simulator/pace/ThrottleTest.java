@@ -1,0 +1,216 @@
+package dev.switchback.simulator.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.simulator.pace.Trial.Result;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** All times are simulated, so a seed gives the same figures on any machine. */
+class ThrottleTest {
+    private static final int SEEDS = 3;
+    private static final Throttle OFF = new Throttle(0, 0);
+
+    @Test
+    void onAFastMachineItCostsLittle() {
+        List<Result> runs = run(given -> {
+            given.cores = 96;
+            given.medianWriteMillis = 2;
+        });
+
+        expectHeld(runs);
+        expectSeconds(runs, 6);
+    }
+
+    @Test
+    void agentsThatShareAMachineFillItWithoutAQueue() {
+        List<Result> runs = run(_ -> {});
+
+        expectHeld(runs);
+        expectSeconds(runs, 16);
+    }
+
+    @Test
+    void turnedOffItLetsTheSameCopySwampTheMachine() {
+        assertThat(run(given -> given.throttle = OFF)).allSatisfy(run -> {
+            assertThat(run.p99()).isGreaterThan(200);
+            assertThat(run.reasons()).isEmpty();
+        });
+    }
+
+    @Test
+    void manyShardsOnOneMachineShareItsRoom() {
+        List<Result> runs = run(given -> {
+            given.shards = 16;
+            given.agents = 4;
+            given.records = 15_000;
+            given.writesPerSecond = 100;
+            given.coresOfTheLoad = 16;
+        });
+
+        assertThat(runs).allSatisfy(run -> assertThat(run.worstWindow()).isLessThan(20));
+        expectSeconds(runs, 20);
+    }
+
+    @Test
+    void aLargeShardGetsTheRoomThatTheOthersFree() {
+        List<Result> runs = run(given -> {
+            given.records = 50_000;
+            given.firstShardsPart = 6;
+        });
+
+        expectHeld(runs);
+        expectSeconds(runs, 13);
+    }
+
+    @Test
+    void aShardOnAWeakMachineDoesNotHoldTheOthersBack() {
+        List<Result> runs = run(given -> {
+            given.agents = 1;
+            given.machines = 4;
+            given.records = 400_000;
+            given.firstMachinesPart = 0.2;
+            given.firstShardsPart = 0.1;
+        });
+
+        expectSeconds(runs, 13);
+    }
+
+    @Test
+    void stallsThatTheCopyCausesAreSpreadOverEnoughWrites() {
+        List<Result> runs = run(given -> {
+            given.records = 90_000;
+            given.recordsForAStall = 7_500;
+        });
+
+        assertThat(runs).allSatisfy(run -> {
+            assertThat(run.worstWindow()).isLessThan(20);
+            assertThat(run.reasons()).contains("too many writes have lately taken over 20 ms");
+        });
+        expectSeconds(runs, 45);
+    }
+
+    @Test
+    void aLoneStallCostsAboutItsOwnLength() {
+        for (double atSeconds : new double[] {-0.5, 3}) {
+            expectSeconds(
+                    run(given -> {
+                        given.loneStallMillis = 300;
+                        given.loneStallAtSeconds = atSeconds;
+                    }),
+                    17);
+        }
+    }
+
+    @Test
+    void aSlowDiskIsNotHeldAgainstTheCopyAndIsNoExcuseForAQueue() {
+        List<Result> runs = run(given -> given.medianWriteMillis = 25);
+
+        expectSeconds(runs, 20);
+        assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isLessThan(58 * 1.3));
+    }
+
+    @Test
+    void stallsThatComeAnywayAreNotHeldAgainstTheCopy() {
+        List<Result> runs = run(given -> given.foreignStallsPerSecond = 1.5);
+
+        expectSeconds(runs, 28);
+        assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isLessThan(35 * 1.2));
+    }
+
+    @Test
+    void aCopyGoesOnWhereEverythingIsSlowAndUneven() {
+        expectSeconds(
+                run(given -> {
+                    given.records = 50_000;
+                    given.writesPerSecond = 100;
+                    given.medianWriteMillis = 200;
+                    given.tripsMillis = 50;
+                    given.stallMillis = 600;
+                    given.foreignStallsPerSecond = 0.3;
+                }),
+                30);
+    }
+
+    @Test
+    void aDistantStoreIsNotPaidForByThePaceOrTheSizeOfChunks() {
+        Consumer<Conditions> distant = given -> {
+            given.shards = 1;
+            given.records = 1_000_000;
+            given.recordMillis = 0.03;
+            given.writesPerSecond = 100;
+            given.medianWriteMillis = 45;
+            given.tripsMillis = 120;
+        };
+        Result unthrottled = run(distant.andThen(given -> given.throttle = OFF)).getFirst();
+
+        expectSeconds(run(distant), unthrottled.seconds() * 2.5);
+    }
+
+    @Test
+    void writesThatTheAgentNeverSeesAreHeldToo() {
+        List<Result> runs = run(given -> given.unrouted = true);
+
+        expectHeld(runs);
+        expectSeconds(runs, 20);
+    }
+
+    @Test
+    void itWaitsForAReplicaThatLags() {
+        List<Result> runs = run(given -> {
+            given.records = 50_000;
+            given.replicaLagsForSeconds = 15;
+        });
+
+        assertThat(runs).allSatisfy(run -> {
+            assertThat(run.seconds()).isBetween(15.0, 21.0);
+            assertThat(run.reasons()).contains("replica lag 5 s");
+        });
+    }
+
+    @Test
+    void aCapIsKeptAndReachedEvenOverSlowRoundTrips() {
+        for (double tripsMillis : new double[] {1, 400}) {
+            List<Result> runs = run(given -> {
+                given.records = 10_000;
+                given.tripsMillis = tripsMillis;
+                given.throttle = new Throttle(20, 2_000);
+            });
+
+            assertThat(runs).allSatisfy(run -> {
+                assertThat(run.seconds()).isBetween(19.5, 25.0);
+                assertThat(run.reasons()).contains("at the rate limit");
+            });
+        }
+    }
+
+    @Test
+    void liftingACapBringsNoBurst() {
+        expectHeld(run(given -> {
+            given.records = 100_000;
+            given.throttle = new Throttle(20, 2_000);
+            given.capLiftedAtSeconds = 10;
+        }));
+    }
+
+    private static List<Result> run(Consumer<Conditions> change) {
+        Conditions given = new Conditions();
+        change.accept(given);
+        return LongStream.range(0, SEEDS)
+                .mapToObj(seed -> Trial.run(given, seed))
+                .toList();
+    }
+
+    private static void expectHeld(List<Result> runs) {
+        assertThat(runs)
+                .allSatisfy(run -> assertThat(Math.max(run.worstWindow(), run.worstShard()))
+                        .isLessThan(20));
+    }
+
+    private static void expectSeconds(List<Result> runs, double most) {
+        assertThat(runs).allSatisfy(run -> assertThat(run.seconds()).isLessThan(most));
+    }
+}
