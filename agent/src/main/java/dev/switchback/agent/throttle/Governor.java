@@ -81,9 +81,9 @@ public final class Governor {
     }
 
     synchronized void steer(Seat seat, Sample sample) {
-        seat.level.steer(Math.min(Level.MOST_PRESSURE, sample.pressure() / OWN_TOLERANCE), sample.mostStreams());
+        seat.level.steer(sample.pressure() / OWN_TOLERANCE, sample.mostStreams());
         seat.p90Millis = sample.p90Millis();
-        pressures.add(Math.min(Level.MOST_PRESSURE, sample.pressure()));
+        pressures.add(sample.pressure());
         if (pressures.size() >= seats.size()) {
             double mean = pressures.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
             level.steer(mean, (double) Pace.STREAMS * seats.size());

@@ -42,7 +42,7 @@ final class Level {
         falling = pressure > 1;
         if (falling || reached) {
             // A low level rises by more than its part, so agents that share a machine drift towards equal shares.
-            streams += step * (1 - pressure) * (falling ? streams : streams + 0.5);
+            streams += step * (1 - Math.min(pressure, MOST_PRESSURE)) * (falling ? streams : streams + 0.5);
         }
         streams = Math.clamp(streams, LEAST, Math.max(LEAST, most));
         reached = streams < 1;

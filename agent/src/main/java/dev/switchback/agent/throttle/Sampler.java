@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 public final class Sampler {
     private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SHOWN_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(10);
+    private static final long PROBE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int WRITES_THAT_SPARE_THE_PROBE = 5;
 
     /** The probe's commits are a load too. */
@@ -31,9 +31,8 @@ public final class Sampler {
         long began = System.nanoTime();
         long end = began + INTERVAL_NANOS;
         int probes = 0;
-        while (permits.working() && !routedTrafficSeen && end - System.nanoTime() > 0 && probe()) {
-            probes++;
-            Thread.sleep(PROBE_INTERVAL.multipliedBy(Math.max(1, latency.governor().shardsAtWork() / SHARDS_PROBED_AT_FULL_RATE)));
+        while (permits.working() && !routedTrafficSeen && end - System.nanoTime() > 0) {
+            probes += probe();
         }
         Thread.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
         routedTrafficSeen = latency.between(began, System.nanoTime()).count() - probes >= WRITES_THAT_SPARE_THE_PROBE;
@@ -46,12 +45,21 @@ public final class Sampler {
         return Math.round(latency.between(now - SHOWN_NANOS, now).percentileMillis(99) * 100) / 100.0;
     }
 
-    private boolean probe() {
+    /** Returns how many writes it stood for. Those that were due while it waited would have waited too. */
+    private int probe() throws InterruptedException {
+        long apart = PROBE_NANOS * Math.max(1, latency.governor().shardsAtWork() / SHARDS_PROBED_AT_FULL_RATE);
         long began = System.nanoTime();
         if (!probe.getAsBoolean()) {
-            return false;
+            Thread.sleep(Duration.ofNanos(INTERVAL_NANOS));
+            return 0;
         }
-        latency.recordWhole(System.nanoTime() - began);
-        return true;
+        int writes = 0;
+        long waited = System.nanoTime() - began;
+        for (; waited >= 0; waited -= apart) {
+            latency.recordWhole(waited);
+            writes++;
+        }
+        Thread.sleep(Duration.ofNanos(-waited));
+        return writes;
     }
 }

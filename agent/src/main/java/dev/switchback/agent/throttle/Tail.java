@@ -15,10 +15,10 @@ record Tail(double lateMillis, double slowMillis, double foreignShare) {
     private static final double LATE_PART_OF_TARGET = 0.65;
 
     /** So many late writes stop the pace from rising, even if none is slow. */
-    private static final double LATE_SHARE = 0.15;
+    private static final double LATE_SHARE = 0.12;
 
     /** A little under 1%, for the chunks that are under way when it has been spent. */
-    private static final double SLOW_SHARE = 0.009;
+    private static final double SLOW_SHARE = 0.008;
 
     /** Whatever the target, the work may slow writes by this much. */
     private static final double LEAST_RISE = 1.2;
@@ -40,8 +40,10 @@ record Tail(double lateMillis, double slowMillis, double foreignShare) {
 
     /** From 0, if these writes leave all the room. Over 1 the work must slow down. */
     double pressure(Writes latest) {
-        return (latest.over(lateMillis) / LATE_SHARE + latest.over(slowMillis) / (foreignShare + ownShare()))
-                / latest.count();
+        double ofASlowOne = 1 / (foreignShare + ownShare());
+        double sum = latest.over(lateMillis) / LATE_SHARE + latest.over(slowMillis) * ofASlowOne;
+        // Among few writes one slow one must still count in full, or the mean of many shards would be too low.
+        return Math.min(sum / latest.count(), Math.max(Level.MOST_PRESSURE, ofASlowOne / latest.count()));
     }
 
     /**
