@@ -1,8 +1,8 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.Pace;
-import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.Rest;

@@ -42,7 +42,10 @@ final class Baseline {
     }
 
     double shareOver(double limitMillis) {
-        List<Integer> stalls = latestFirst.stream().flatMap(each -> each.stallsOver(limitMillis).stream()).toList();
-        return Writes.withoutAFreak(stalls, 0) / Math.max(1, latestFirst.stream().mapToInt(Writes::count).sum());
+        List<Integer> stalls = latestFirst.stream()
+                .flatMap(each -> each.stallsOver(limitMillis).stream())
+                .toList();
+        return Writes.withoutAFreak(stalls, 0)
+                / Math.max(1, latestFirst.stream().mapToInt(Writes::count).sum());
     }
 }

@@ -43,7 +43,8 @@ final class Cap {
             if (nextChunkNanos - now <= 0) {
                 int size = Math.clamp(Math.round(recordsPerSecond * turnSeconds), 1, records);
                 // A little credit makes up for late wake-ups, without a burst after a long pause.
-                nextChunkNanos = Math.max(nextChunkNanos, now - TimeUnit.MILLISECONDS.toNanos(RECHECK_MILLIS)) + nanosFor(size);
+                nextChunkNanos =
+                        Math.max(nextChunkNanos, now - TimeUnit.MILLISECONDS.toNanos(RECHECK_MILLIS)) + nanosFor(size);
                 return size;
             }
             wait(Math.clamp(TimeUnit.NANOSECONDS.toMillis(nextChunkNanos - now), 1, RECHECK_MILLIS));

@@ -85,7 +85,10 @@ public final class Governor {
         seat.p90Millis = sample.p90Millis();
         pressures.add(sample.pressure());
         if (pressures.size() >= seats.size()) {
-            double mean = pressures.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+            double mean = pressures.stream()
+                    .mapToDouble(Double::doubleValue)
+                    .average()
+                    .orElseThrow();
             level.steer(mean, (double) Pace.STREAMS * seats.size());
             pressures.clear();
         }
@@ -93,13 +96,13 @@ public final class Governor {
     }
 
     synchronized boolean isResting() {
-        double p90Millis = seats.stream().mapToDouble(seat -> seat.p90Millis).average().orElse(0);
+        double p90Millis =
+                seats.stream().mapToDouble(seat -> seat.p90Millis).average().orElse(0);
         // A rest costs little where little runs, and may show that there is no cause to go so slowly.
         boolean doubt = seats.stream().filter(this::isSqueezed).count() * 2 >= seats.size();
         return rests.advance(
-                held.stream().anyMatch(turn -> turn.running && !hangs(turn)),
-                doubt,
-                Math.min(PATIENCE_NANOS, (long) (2 * p90Millis * 1e6)));
+                held.stream().anyMatch(turn -> turn.running && !hangs(turn)), doubt, Math.min(PATIENCE_NANOS, (long)
+                        (2 * p90Millis * 1e6)));
     }
 
     synchronized Rests.@Nullable Quiet latestRest() {

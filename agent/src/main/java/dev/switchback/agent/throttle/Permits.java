@@ -75,7 +75,8 @@ public final class Permits {
          * Waits for a turn and runs a chunk, which takes a size and returns how many records it passed. If it passed any, the
          * {@code follower} gets the same size and turn. False if the chunk returned less than 0, or was no longer wanted.
          */
-        public boolean run(IntUnaryOperator chunk, IntConsumer follower, BooleanSupplier wanted) throws InterruptedException {
+        public boolean run(IntUnaryOperator chunk, IntConsumer follower, BooleanSupplier wanted)
+                throws InterruptedException {
             int size = cap.take(Pace.LARGEST_CHUNK, wanted);
             boolean off = isOff();
             Governor.Turn turn = off || size == 0 ? null : governor.take(seat, wanted);
@@ -145,12 +146,15 @@ public final class Permits {
             } else if (mostStreams < 2) {
                 reason = "too many writes have lately taken over %.0f ms".formatted(tail.slowMillis());
             } else {
-                reason = governor.holdsBack(seat) ? "writes are queueing, p99 %.0f ms".formatted(latest.percentileMillis(99)) : null;
+                reason = governor.holdsBack(seat)
+                        ? "writes are queueing, p99 %.0f ms".formatted(latest.percentileMillis(99))
+                        : null;
             }
         }
 
         private Optional<String> slowed() {
-            return Optional.ofNullable(isOff() ? null : reason).or(() -> cap.isSet() ? Optional.of("at the rate limit") : Optional.empty());
+            return Optional.ofNullable(isOff() ? null : reason)
+                    .or(() -> cap.isSet() ? Optional.of("at the rate limit") : Optional.empty());
         }
 
         @Override

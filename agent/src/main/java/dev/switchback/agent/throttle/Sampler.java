@@ -11,6 +11,9 @@ public final class Sampler {
     private static final long PROBE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int WRITES_THAT_SPARE_THE_PROBE = 5;
 
+    /** A probe changes one row, and an application's write, with its mirror, does more. */
+    private static final double PROBES_FOR_A_WRITE = 1.5;
+
     /** The probe's commits are a load too. */
     private static final int SHARDS_PROBED_AT_FULL_RATE = 4;
 
@@ -53,13 +56,14 @@ public final class Sampler {
             Thread.sleep(Duration.ofNanos(INTERVAL_NANOS));
             return 0;
         }
-        int writes = 0;
         long waited = System.nanoTime() - began;
-        for (; waited >= 0; waited -= apart) {
-            latency.recordWhole(waited);
+        int writes = 0;
+        do {
+            latency.recordWhole((long) (waited * PROBES_FOR_A_WRITE));
             writes++;
-        }
-        Thread.sleep(Duration.ofNanos(-waited));
+            waited -= apart;
+        } while (waited > apart);
+        Thread.sleep(Duration.ofNanos(apart));
         return writes;
     }
 }

@@ -33,9 +33,7 @@ record Tail(double lateMillis, double slowMillis, double foreignShare) {
         double lateMillis = targetMillis * LATE_PART_OF_TARGET;
         double slowMillis = targetMillis + TAIL_GROWTH * Math.max(0, baseline.p90Millis() - lateMillis);
         return new Tail(
-                Math.max(lateMillis, baseline.p90Millis() * LEAST_RISE),
-                slowMillis,
-                baseline.shareOver(slowMillis));
+                Math.max(lateMillis, baseline.p90Millis() * LEAST_RISE), slowMillis, baseline.shareOver(slowMillis));
     }
 
     /** From 0, if these writes leave all the room. Over 1 the work must slow down. */

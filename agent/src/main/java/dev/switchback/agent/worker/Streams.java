@@ -3,10 +3,8 @@ package dev.switchback.agent.worker;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.Permits;
 import dev.switchback.protocol.orders.Throttle;
-import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -67,7 +65,8 @@ public final class Streams {
         }
     }
 
-    private static void stream(Permits.Stint stint, IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier goOn)
+    private static void stream(
+            Permits.Stint stint, IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier goOn)
             throws InterruptedException {
         boolean more = true;
         while (more) {

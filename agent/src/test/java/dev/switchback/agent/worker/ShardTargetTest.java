@@ -3,8 +3,8 @@ package dev.switchback.agent.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.agent.WholeShard;
-import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.Governor;
+import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;

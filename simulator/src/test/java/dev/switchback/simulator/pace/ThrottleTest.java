@@ -87,7 +87,8 @@ class ThrottleTest {
         });
 
         assertThat(runs).allSatisfy(run -> {
-            assertThat(run.worstWindow()).isLessThan(20);
+            // A window's slow writes come early in it, so one that the copy's end cuts short may have too many.
+            assertThat(run.worstWholeWindow()).isPositive().isLessThan(20);
             assertThat(run.reasons()).contains("too many writes have lately taken over 20 ms");
         });
         expectSeconds(runs, 45);

@@ -27,14 +27,26 @@ final class Trial {
     private static final double LONGEST_MILLIS = 300_000;
     private static final double STEP_MILLIS = 2;
 
+    private static final double PROBE_PART_OF_A_WRITE = 0.7;
+
     /** Of the logarithm of a write's time. It puts the p99 at 2.3 times the median. */
     private static final double SPREAD = 0.36;
 
     /** The latencies are p99s in ms, but for the longest. {@code reasons} are those that status gave for being slow. */
     record Result(
-            double seconds, double p99, double worstWindow, double worstShard, double longest, Set<String> reasons) {}
+            double seconds,
+            double p99,
+            double worstWindow,
+            double worstWholeWindow,
+            double worstShard,
+            double longest,
+            Set<String> reasons) {}
 
     private record Write(Shard shard, double beganMillis, double millis) {
+        int window() {
+            return (int) (beganMillis / WINDOW_MILLIS);
+        }
+
         double endsMillis() {
             return beganMillis + millis;
         }
@@ -95,7 +107,13 @@ final class Trial {
         return new Result(
                 now() / 1000,
                 p99(writes),
-                worstP99By(write -> Math.min(lastWindow, (int) (write.beganMillis() / WINDOW_MILLIS))),
+                worstP99By(write -> Math.min(lastWindow, write.window())),
+                IntStream.range(0, (int) (now() / WINDOW_MILLIS))
+                        .mapToDouble(window -> p99(writes.stream()
+                                .filter(write -> write.window() == window)
+                                .toList()))
+                        .max()
+                        .orElse(0),
                 worstP99By(Write::shard),
                 writes.stream().mapToDouble(Write::millis).max().orElse(0),
                 reasons);
@@ -200,7 +218,7 @@ final class Trial {
 
         @Override
         public void probe() {
-            sleep(timeOf(given.medianWriteMillis));
+            sleep(timeOf(given.medianWriteMillis * PROBE_PART_OF_A_WRITE));
         }
 
         @Override
