@@ -152,8 +152,8 @@ public final class WholeShard implements Workplace {
     }
 
     @Override
-    public void probe() {
-        shard.probe();
+    public Duration probe() {
+        return shard.probe();
     }
 
     @Override

@@ -62,8 +62,9 @@ public final class SimulatedCopies implements PacedAgent {
         }
 
         @Override
-        public void probe() {
+        public Duration probe() {
             store.probe();
+ return Duration.ZERO;
         }
 
         @Override

@@ -243,8 +243,8 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     }
 
     @Override
-    public void probe() {
-        feed.probe();
+    public Duration probe() {
+        return feed.probe();
     }
 
     @Override

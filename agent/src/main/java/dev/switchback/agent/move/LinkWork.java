@@ -440,8 +440,8 @@ public final class LinkWork implements Workplace {
 
     /** Plain SQL runs on the old store. */
     @Override
-    public void probe() {
-        ends.old().side().shard().probe();
+    public Duration probe() {
+        return ends.old().side().shard().probe();
     }
 
     @Override

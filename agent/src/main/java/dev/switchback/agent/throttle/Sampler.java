@@ -1,5 +1,6 @@
 package dev.switchback.agent.throttle;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -11,19 +12,19 @@ public final class Sampler {
     private static final long PROBE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int WRITES_THAT_SPARE_THE_PROBE = 5;
 
-    /** A probe changes one row, and an application's write, with its mirror, does more. */
+    /** A probe does less than an application's write, and a write under way has not yet had all of its time. */
     private static final double PROBES_FOR_A_WRITE = 1.5;
 
     /** The probe's commits are a load too. */
     private static final int SHARDS_PROBED_AT_FULL_RATE = 4;
 
-    private final BooleanSupplier probe;
+    private final Supplier<Optional<Duration>> probe;
     private final WriteLatency latency;
     private final Permits permits;
     private boolean routedTrafficSeen;
 
-    /** {@code probe} says whether the store answered. */
-    public Sampler(BooleanSupplier probe, WriteLatency latency, Permits permits) {
+    /** {@code probe} makes a small write and gives the age of plain SQL's writes under way, unless the store does not answer. */
+    public Sampler(Supplier<Optional<Duration>> probe, WriteLatency latency, Permits permits) {
         this.probe = probe;
         this.latency = latency;
         this.permits = permits;
@@ -52,14 +53,15 @@ public final class Sampler {
     private int probe() throws InterruptedException {
         long apart = PROBE_NANOS * Math.max(1, latency.governor().shardsAtWork() / SHARDS_PROBED_AT_FULL_RATE);
         long began = System.nanoTime();
-        if (!probe.getAsBoolean()) {
+        Duration ofOthers = probe.get().orElse(null);
+        if (ofOthers == null) {
             Thread.sleep(Duration.ofNanos(INTERVAL_NANOS));
             return 0;
         }
         long waited = System.nanoTime() - began;
         int writes = 0;
         do {
-            latency.recordWhole((long) (waited * PROBES_FOR_A_WRITE));
+            latency.recordWhole((long) (Math.max(waited, ofOthers.toNanos()) * PROBES_FOR_A_WRITE));
             writes++;
             waited -= apart;
         } while (waited > apart);

@@ -140,8 +140,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     }
 
     @Override
-    public void probe() {
-        shard.probe();
+    public Duration probe() {
+        return shard.probe();
     }
 
     @Override

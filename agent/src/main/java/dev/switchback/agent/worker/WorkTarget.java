@@ -48,8 +48,8 @@ public interface WorkTarget {
     /** Whether the operator lets {@link #apply} end the sessions in its way. */
     boolean mayCancel();
 
-    /** A small write, whose time stands in for that of writes which the agent does not see. */
-    void probe();
+    /** As {@link dev.switchback.stores.api.Shard#probe}. */
+    Duration probe();
 
     Duration replicaLag();
 }

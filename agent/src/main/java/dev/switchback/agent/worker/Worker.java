@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import java.util.Optional;
 import dev.switchback.agent.throttle.Permits;
 import dev.switchback.agent.throttle.Rate;
 import dev.switchback.agent.throttle.Sampler;
@@ -64,12 +65,11 @@ public final class Worker implements AutoCloseable {
         return streams.working() || (target.hasLayoutToFill() && !chores.isResting());
     }
 
-    private boolean probe() {
+    private Optional<Duration> probe() {
         try {
-            target.probe();
-            return true;
+            return Optional.of(target.probe());
         } catch (StoreException unreachable) {
-            return false;
+            return Optional.empty();
         }
     }
 

@@ -56,7 +56,7 @@ public interface Workplace extends Sessions {
 
     Mirror mirror();
 
-    void probe();
+    Duration probe();
 
     /** Work that goes on beside the steps, a turn at a time. {@code waiting} takes what holds it up. */
     void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)

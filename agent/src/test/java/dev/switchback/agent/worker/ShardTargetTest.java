@@ -301,7 +301,7 @@ class ShardTargetTest {
         }
 
         @Override
-        public void probe() {}
+        public Duration probe() { return Duration.ZERO; }
 
         @Override
         public void ping() {}

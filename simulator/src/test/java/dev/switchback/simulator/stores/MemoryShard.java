@@ -216,7 +216,7 @@ record MemoryShard(MemoryServer server, int index, Committer committer) implemen
     }
 
     @Override
-    public void probe() {}
+    public Duration probe() { return Duration.ZERO; }
 
     @Override
     public void ping() {}

@@ -182,7 +182,7 @@ public interface Feed {
     void open(long turn, Route route);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
-    void probe();
+    Duration probe();
 
     /** Returns once the server has answered something that takes no work and no lock. */
     void ping();

@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import java.time.Duration;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ public interface Shard extends Sessions {
     Optional<List<String>> collectTombstones(List<String> after);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
-    void probe();
+    Duration probe();
 
     /** Returns once the server has answered something that takes no work and no lock. */
     void ping();

@@ -349,8 +349,8 @@ public final class PostgresFeed implements Feed {
     }
 
     @Override
-    public void probe() {
-        shard.probe();
+    public Duration probe() {
+        return shard.probe();
     }
 
     @Override

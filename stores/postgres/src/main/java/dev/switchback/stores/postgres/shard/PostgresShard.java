@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Authority;
@@ -151,9 +153,10 @@ public record PostgresShard(Site site, Supplier<List<Site>> store, Ending ending
     }
 
     @Override
-    public void probe() {
+    public Duration probe() {
         try (Session session = site.server().foreground()) {
-            session.texts("UPDATE " + site.names().state() + ".probe SET at = now() RETURNING at");
+            String sql = new Scope().with("state", site.names().state()).render("shard/probe#probe");
+            return Duration.ofNanos(Long.parseLong(session.texts(sql).getFirst()));
         }
     }
 }
