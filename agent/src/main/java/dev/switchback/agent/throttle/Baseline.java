@@ -20,7 +20,8 @@ final class Baseline {
      * work's queue, and by the next the work has slowed down for that.
      */
     Baseline(Writes before) {
-        latestP90s.add(before.percentileMillis(90));
+        // A step's stall may have made over a tenth of them slow.
+        latestP90s.add(Math.min(before.percentileMillis(90), 2 * before.percentileMillis(50)));
     }
 
     void add(Writes rest) {

@@ -38,11 +38,11 @@ final class Level {
 
     /** A level that has not been tried does not rise. */
     void steer(double pressure, double most) {
-        step = falling == (pressure > 1) ? Math.min(LARGEST_STEP, step + SMALLEST_STEP) : SMALLEST_STEP;
+        step = falling == (pressure > 1) ? Math.min(LARGEST_STEP, step + SMALLEST_STEP) : Math.max(SMALLEST_STEP, step / 2);
         falling = pressure > 1;
         if (falling || reached) {
             // A low level rises by more than its part, so agents that share a machine drift towards equal shares.
-            streams += step * (1 - Math.min(pressure, MOST_PRESSURE)) * (falling ? streams : streams + 0.5);
+            streams += step * (1 - Math.min(pressure, MOST_PRESSURE)) * (falling ? streams : streams + 1);
         }
         streams = Math.clamp(streams, LEAST, Math.max(LEAST, most));
         reached = streams < 1;

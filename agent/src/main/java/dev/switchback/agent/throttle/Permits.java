@@ -64,7 +64,7 @@ public final class Permits {
         private final Pace pace;
         private final Baseline baseline = new Baseline(latency.between(beganNanos - Tail.WINDOW_NANOS, beganNanos));
         private long observedNanos = beganNanos;
-        private volatile Tail tail = Tail.of(targetMillis, baseline);
+        private Tail tail = Tail.of(targetMillis, baseline);
         private volatile @Nullable String reason;
 
         private Stint(Pace.Work work) {
@@ -108,7 +108,7 @@ public final class Permits {
             cap.chunkTook(size, records, millis / 1000);
             if (records > 0) {
                 synchronized (this) {
-                    pace.chunkTook(records, millis, tail.slowMillis());
+                    pace.chunkTook(records, millis, targetMillis);
                 }
             }
         }

@@ -107,6 +107,14 @@ class ThrottleTest {
     }
 
     @Test
+    void aLongStallBeforeTheCopyIsNoExcuseForIt() {
+        expectHeld(run(given -> {
+            given.loneStallMillis = 1_500;
+            given.loneStallAtSeconds = -2;
+        }));
+    }
+
+    @Test
     void aSlowDiskIsNotHeldAgainstTheCopyAndIsNoExcuseForAQueue() {
         List<Result> runs = run(given -> given.medianWriteMillis = 25);
 

@@ -34,7 +34,10 @@ public interface Shard extends Sessions {
      */
     Optional<List<String>> collectTombstones(List<String> after);
 
-    /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
+    /**
+     * One small durable write, whose time stands in for that of traffic which the agent cannot see.
+     * Returns the mean age of the applications' writing statements that are under way, or zero.
+     */
     Duration probe();
 
     /** Returns once the server has answered something that takes no work and no lock. */
