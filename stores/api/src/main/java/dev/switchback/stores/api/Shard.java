@@ -1,7 +1,7 @@
 package dev.switchback.stores.api;
 
-import java.time.Duration;
 import dev.switchback.protocol.orders.DatasetOrders;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

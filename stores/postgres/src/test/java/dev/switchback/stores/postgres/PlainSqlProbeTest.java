@@ -24,13 +24,13 @@ class PlainSqlProbeTest {
                 });
                 Thread.startVirtualThread(write);
                 while (!write.isDone() && seen.isZero()) {
-                    seen = rig.shard().probe();
+                    seen = rig.probe();
                 }
                 write.get();
             }
 
             assertThat(seen).isPositive();
-            assertThat(rig.shard().probe()).isZero();
+            assertThat(rig.probe()).isZero();
         }
     }
 }

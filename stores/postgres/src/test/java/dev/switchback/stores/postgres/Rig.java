@@ -83,6 +83,10 @@ final class Rig implements AutoCloseable {
                 Fixtures.yaml("cases/" + name + "/plan.yaml").get("dataset"));
     }
 
+    Duration probe() {
+        return shard.probe();
+    }
+
     Rig adopt() {
         slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
