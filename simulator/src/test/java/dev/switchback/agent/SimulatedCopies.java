@@ -64,7 +64,7 @@ public final class SimulatedCopies implements PacedAgent {
         @Override
         public Duration probe() {
             store.probe();
- return Duration.ZERO;
+            return Duration.ZERO;
         }
 
         @Override

@@ -38,7 +38,9 @@ final class Level {
 
     /** A level that has not been tried does not rise. */
     void steer(double pressure, double most) {
-        step = falling == (pressure > 1) ? Math.min(LARGEST_STEP, step + SMALLEST_STEP) : Math.max(SMALLEST_STEP, step / 2);
+        step = falling == (pressure > 1)
+                ? Math.min(LARGEST_STEP, step + SMALLEST_STEP)
+                : Math.max(SMALLEST_STEP, step / 2);
         falling = pressure > 1;
         if (falling || reached) {
             // A low level rises by more than its part, so agents that share a machine drift towards equal shares.

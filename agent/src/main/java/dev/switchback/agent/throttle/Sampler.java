@@ -1,8 +1,7 @@
 package dev.switchback.agent.throttle;
 
-import java.util.Optional;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Has a shard's writes judged ten times a second. One loop calls {@link #sample}. */

@@ -1,6 +1,5 @@
 package dev.switchback.agent.worker;
 
-import java.util.Optional;
 import dev.switchback.agent.throttle.Permits;
 import dev.switchback.agent.throttle.Rate;
 import dev.switchback.agent.throttle.Sampler;
@@ -9,6 +8,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

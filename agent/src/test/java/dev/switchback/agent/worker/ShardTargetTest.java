@@ -301,7 +301,9 @@ class ShardTargetTest {
         }
 
         @Override
-        public Duration probe() { return Duration.ZERO; }
+        public Duration probe() {
+            return Duration.ZERO;
+        }
 
         @Override
         public void ping() {}

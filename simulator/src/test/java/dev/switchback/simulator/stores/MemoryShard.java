@@ -216,7 +216,9 @@ record MemoryShard(MemoryServer server, int index, Committer committer) implemen
     }
 
     @Override
-    public Duration probe() { return Duration.ZERO; }
+    public Duration probe() {
+        return Duration.ZERO;
+    }
 
     @Override
     public void ping() {}

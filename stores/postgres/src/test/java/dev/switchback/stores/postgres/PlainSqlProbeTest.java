@@ -13,7 +13,10 @@ class PlainSqlProbeTest {
 
     @Test
     void theProbeSeesAWriteThatIsUnderWayAndNotATransactionThatIsIdle() throws Exception {
-        try (Rig rig = new Rig("CREATE TABLE items (id serial PRIMARY KEY, note text)", Json.MAPPER.readTree("{\"items\": [\"id\"]}")).adopt();
+        try (Rig rig = new Rig(
+                                "CREATE TABLE items (id serial PRIMARY KEY, note text)",
+                                Json.MAPPER.readTree("{\"items\": [\"id\"]}"))
+                        .adopt();
                 Connection writer = rig.database.connectOwner()) {
             writer.setAutoCommit(false);
             Duration seen = Duration.ZERO;

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.postgres.sql.Scope;
-import java.time.Duration;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Authority;
@@ -15,6 +13,8 @@ import dev.switchback.stores.postgres.jdbc.Ending;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
