@@ -474,6 +474,7 @@ components:
       properties:
         migration: {type: string}
         when_down: {type: string, enum: [suspend, wait], default: suspend}
+        acknowledge: {enum: [indexed, queued]}
         dataset: {type: string}
         reversible_for: {$ref: "#/components/schemas/Duration"}
         index: {type: string}
