@@ -22,7 +22,7 @@ record OtherBuild(Path folder, Method command) implements Operator.Program {
         @Override
         public OtherBuild convert(String checkout) throws IOException, ReflectiveOperationException {
             Path build = entries(Path.of(checkout, ".cache", "builds"), "[0-9a-f]*").stream()
-                    .max(Comparator.comparing(folder -> folder.toFile().lastModified()))
+                    .max(Comparator.comparingLong(folder -> folder.toFile().lastModified()))
                     .orElseThrow(() -> new CommandLine.TypeConversionException(
                             checkout + " is not built; run bin/switchback --version there"))
                     .toRealPath();
