@@ -24,7 +24,9 @@ public interface Tombstones {
         /** A slice's, in a store that also has every write from before that epoch. */
         public Version of(int bucket, Epoch reached) {
             Version least = new Version(reached, 0);
-            return slices.isEmpty() || least.compareTo(slices.get(bucket)) > 0 ? least : slices.get(bucket);
+            // A link of one slice has every bucket in that.
+            Version own = slices.isEmpty() ? least : slices.get(bucket % slices.size());
+            return least.compareTo(own) > 0 ? least : own;
         }
     }
 

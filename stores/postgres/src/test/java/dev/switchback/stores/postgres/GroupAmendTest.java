@@ -81,6 +81,58 @@ class GroupAmendTest {
     }
 
     @Test
+    void anOldDiskFromBeforeANewTableIsFilledOnceItHasThatTableAgain() throws SQLException {
+        String table = "CREATE TABLE badge (id bigserial PRIMARY KEY, person int REFERENCES person)";
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill()) {
+            Database.Backup earlier = rig.backUp(rig.old);
+            rig.old.alter(table + "; INSERT INTO badge (person) VALUES (1), (2)");
+            rig.amend();
+
+            rig.restore(earlier.writtenAtOnce(table));
+
+            assertThat(rig.old.texts("SELECT person FROM badge")).containsExactlyInAnyOrder("1", "2");
+            assertEqual(rig);
+        }
+    }
+
+    @Test
+    void anAddedColumnsValuesOutlastTheOldDiskBeforeAmend() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill()) {
+            rig.old.alter("ALTER TABLE team ADD motto text");
+            Database.Backup earlier = rig.backUp(rig.old);
+            served(rig, "UPDATE team SET motto = 'onward' WHERE id = 1");
+
+            rig.restore(earlier);
+
+            assertThat(rig.old.texts("SELECT motto FROM team WHERE id = 1")).containsExactly("onward");
+        }
+    }
+
+    @Test
+    void aPartitionThatComesWithRowsIsCarriedAndAMisfitGetsANewColumn() throws SQLException {
+        String schema = """
+                CREATE TABLE log (n int) PARTITION BY LIST (n);
+                CREATE TABLE log_1 PARTITION OF log FOR VALUES IN (1);
+                CREATE TABLE odd (id int PRIMARY KEY);
+                INSERT INTO odd VALUES (1), (2)""";
+        try (MoveRig rig = MoveRig.ofGroup(schema).start()) {
+            rig.next.getFirst().alter("ALTER TABLE odd ADD CHECK (id <> 2)");
+            rig.fill().old.alter("""
+                    CREATE TABLE log_2 AS SELECT 2 AS n FROM generate_series(1, 3);
+                    ALTER TABLE log ATTACH PARTITION log_2 FOR VALUES IN (2);
+                    ALTER TABLE odd ADD word text DEFAULT 'a b'""");
+
+            assertThat(rig.amend().faultyKeys("misfits")).containsExactly("public.odd/[2]");
+            assertThat(rig.next.getFirst().texts("TABLE log_2")).containsExactly("2", "2", "2");
+            assertThat(rig.next
+                            .getFirst()
+                            .texts("SELECT (record::switchbackfn_%s.record).rows FROM switchbackmv_%1$s.misfits"
+                                    .formatted(Fixtures.DATASET)))
+                    .containsExactly("(2,\"a b\")");
+        }
+    }
+
+    @Test
     void afterCutoverAMigrationIsRefusedAndChangesNothing() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill().cutOver()) {
             List<String> schema = rig.next.getFirst().schema();

@@ -161,6 +161,18 @@ class GroupTest {
     }
 
     @Test
+    void aDetachedStoreCatchesUpAfterTombstonesWereCollected() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill()) {
+            served(rig, "DELETE FROM sale WHERE id < 5");
+            rig.awaitMark().sweep().sweep().detach();
+            rig.old.write("DELETE FROM team WHERE id = 3; INSERT INTO person VALUES (100, 1)");
+
+            assertThat(rig.attachAgain().fill().faults()).isEmpty();
+            assertEqual(rig);
+        }
+    }
+
+    @Test
     void aMoveThatIsRemovedLeavesNothingBehind() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SHOP)) {
             String indexes = "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1";
