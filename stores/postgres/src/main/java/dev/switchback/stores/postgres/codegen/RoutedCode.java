@@ -34,7 +34,11 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 + scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                         .with("tiesKept", StoreCode.ofOld(blueprint, layouts).tiesKept())
-                        .with("storeRequests", old.adopted() ? "store_old" : "store_requests")
+                        .with(
+                                "storeRound",
+                                old.adopted()
+                                        ? scope.render("codegen/routed#store_round")
+                                        : scope.fill("${code}.store_requests(_keys, _given)"))
                         .with(
                                 "mirrorForward",
                                 moving

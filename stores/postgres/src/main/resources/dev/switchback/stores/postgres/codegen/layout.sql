@@ -12,6 +12,14 @@ ${query}
 CREATE FUNCTION ${code}.load_${side}(_keys ${code}.key[]) RETURNS ${code}.record[] LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 BEGIN
+  -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
+  IF ${isPartitioned} AND cardinality(_keys) = 1 THEN
+    DECLARE
+      k ${code}.key := _keys[1];
+    BEGIN
+      RETURN ARRAY(SELECT ${loadOne} WHERE ${typesHold});
+    END;
+  END IF;
   RETURN ARRAY(SELECT ${loadOne} FROM unnest(_keys) k WHERE ${typesHold});
 END $switchback$;
 

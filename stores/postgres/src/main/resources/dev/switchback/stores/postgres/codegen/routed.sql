@@ -39,6 +39,13 @@ BEGIN
   RETURN FOUND;
 END $switchback$;
 
+-- Each round on such a table has one key. In a variable, that rules partitions out before they are opened.
+CREATE FUNCTION ${code}.has_partitioned_root(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL;
+END $switchback$;
+
 -- Applies operations in order, a round at a time. Any error undoes them all. Those of separate clients share a round where
 -- none can affect another: the tables are plain, and their keys differ.
 CREATE FUNCTION ${code}.write(
@@ -92,14 +99,18 @@ ${requireUnloaded}
            array_agg(ROW(n, outcome, epoch, counter + 1, NULL, NULL)::${code}.result) FILTER (WHERE applies),
            array_agg(${storedKeyOfK}) FILTER (WHERE applies),
            array_agg(CASE WHEN kind <> 'DELETE' THEN ${code}.requested(
-             ${storedKeyOfK}, CASE WHEN kind = 'PATCH' THEN ${loadOld} END, body) END) FILTER (WHERE applies)
+             ${storedKeyOfK}, CASE WHEN kind <> 'PATCH' THEN NULL
+                                   WHEN ${rootIsPartitioned} THEN (${code}.load_old(ARRAY[ROW(${keyOfK})::${code}.key]))[1]
+                                   ELSE ${loadOld} END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
           FROM (SELECT k.*, greatest(v.counter, ${floor}) AS counter,
                        CASE WHEN k.stale THEN 'STALE' ELSE ${outcome} END AS outcome
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true,
-                LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present OFFSET 0) root,
+                LATERAL (SELECT CASE WHEN ${rootIsPartitioned} THEN ${code}.has_partitioned_root(ROW(${keyOfK}))
+                                     ELSE (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL END
+                         OFFSET 0) root(present),
                 LATERAL (SELECT root.present, root.present AND ${givesRecord} AS shown, ${tags} AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
@@ -130,7 +141,7 @@ ${keepSpelling}
     END IF;
 
 ${beginRequest}
-    _ignored := ${code}.${storeRequests}(_keys, _given);
+    _ignored := ${storeRound};
     IF _deferred IS NOT NULL AND NOT _atomic THEN
       _ignored := ${code}.fire_deferred(_deferred);
     END IF;
@@ -257,6 +268,9 @@ ${beforeList}
     _ignored := ${code}.tell_listed((${code}.keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
   END IF;
 END $switchback$;
+
+-- name: store_round
+CASE cardinality(_keys) WHEN 1 THEN ${code}.store_old_one(_keys[1], _given[1]) ELSE ${code}.store_old(_keys, _given) END
 
 -- name: after_mirror
     -- Mirroring may have set off triggers on the new tables, and the reply must show what they write.

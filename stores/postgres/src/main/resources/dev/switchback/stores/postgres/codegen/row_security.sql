@@ -5,7 +5,9 @@
 -- Volatile for the sake of a new snapshot: the planner's may be from before a policy was dropped.
 CREATE FUNCTION ${code}.require_no_hidden_rows(_names text[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _table regclass := (SELECT m.oid FROM unnest(_names) name JOIN pg_class m ON m.oid = to_regclass(name) WHERE ${hidesRows} LIMIT 1);
+  _table regclass := (
+    SELECT m.oid FROM unnest(_names) name, LATERAL (SELECT * FROM pg_class WHERE oid = to_regclass(name) OFFSET 0) m
+    WHERE ${hidesRows} LIMIT 1);
 BEGIN
   IF _table IS NOT NULL THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = format(

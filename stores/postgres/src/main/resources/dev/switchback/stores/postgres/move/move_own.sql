@@ -121,6 +121,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
     DECLARE
       _link integer := ${sliceOfK} / ${buckets};
       _apart boolean;
+      _only_its_row boolean;
     BEGIN
       -- What the user's deferred triggers write is part of this transaction too.
       IF _stored IS NOT TRUE THEN
@@ -143,10 +144,10 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
         -- The version's cmin counts the statements that wrote or locked before it, in any function too. Ours are the
         -- UPDATE, and the lock that all but a bare PUT take first.
-        _apart := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
+        _only_its_row := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
           = CASE WHEN _kind = 'PUT' AND coalesce(_if_match, _if_none_match) IS NULL THEN '1' ELSE '2' END;
         _ignored := concat(set_config(${lone}, k::text, true), set_config(${writtenLink}, _link::text, true),
-                           set_config(${onlyItsRow}, concat(_apart), true));
+                           set_config(${onlyItsRow}, concat(_only_its_row), true));
       ELSE
         _ignored := ${code}.post(ARRAY[k], true);
       END IF;
