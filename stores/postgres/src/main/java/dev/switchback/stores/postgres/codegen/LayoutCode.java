@@ -322,7 +322,13 @@ final class LayoutCode implements RecordCode {
     }
 
     private String load(String side, Mapping mapping) {
-        return loading(mapping).with("side", side).with("isPartitioned", mapping.tables().stream().anyMatch(table -> table.table().partitioned())).render("codegen/layout#load");
+        return loading(mapping)
+                .with("side", side)
+                .with(
+                        "isPartitioned",
+                        mapping.tables().stream()
+                                .anyMatch(table -> table.table().partitioned()))
+                .render("codegen/layout#load");
     }
 
     private Scope loading(Mapping mapping) {

@@ -30,6 +30,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 shared.get("epochOfK")),
                         "_keys",
                         "_given");
+        Scope ofRow = loadingByCall(scope);
         return scope.render("codegen/requested#functions") + "\n"
                 + scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
@@ -55,12 +56,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .with(
                                 "beforeList",
                                 scope.render(moving ? "move/move_outbox#before_list" : "codegen/routed#before_list"))
-                        .with(
-                                "loadAuthority",
-                                migration == null
-                                        ? scope.get("loadOld")
-                                        : scope.with("authority", scope.render("codegen/routed#authority_of_key"))
-                                                .render("codegen/routed#load_authority"))
+                        .with("loadAuthority", loadAuthority(scope))
+                        .with("loadOldOfRow", ofRow.get("loadOld"))
+                        .with("loadAuthorityOfRow", loadAuthority(ofRow))
                         .render("codegen/routed#functions")
                 + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
@@ -161,5 +159,21 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                         blueprint.old().fields(),
                                         field -> (plain.test(field) ? "_r." : "_g.") + field.quoted()))
                         .render("codegen/routed#mapped_kept");
+    }
+
+    private String loadAuthority(Scope scope) {
+        return blueprint.migration() == null
+                ? scope.get("loadOld")
+                : scope.with("authority", scope.render("codegen/routed#authority_of_key"))
+                        .render("codegen/routed#load_authority");
+    }
+
+    private Scope loadingByCall(Scope scope) {
+        if (blueprint.isOfAGroup()
+                || blueprint.tables().stream().noneMatch(table -> table.table().partitioned())) {
+            return scope;
+        }
+        return scope.with("loadOld", scope.with("side", "old").render("codegen/routed#load_by_call"))
+                .with("loadNew", scope.with("side", "new").render("codegen/routed#load_by_call"));
     }
 }

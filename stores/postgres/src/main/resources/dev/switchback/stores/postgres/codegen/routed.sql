@@ -99,9 +99,7 @@ ${requireUnloaded}
            array_agg(ROW(n, outcome, epoch, counter + 1, NULL, NULL)::${code}.result) FILTER (WHERE applies),
            array_agg(${storedKeyOfK}) FILTER (WHERE applies),
            array_agg(CASE WHEN kind <> 'DELETE' THEN ${code}.requested(
-             ${storedKeyOfK}, CASE WHEN kind <> 'PATCH' THEN NULL
-                                   WHEN ${rootIsPartitioned} THEN (${code}.load_old(ARRAY[ROW(${keyOfK})::${code}.key]))[1]
-                                   ELSE ${loadOld} END, body) END) FILTER (WHERE applies)
+             ${storedKeyOfK}, CASE WHEN kind = 'PATCH' THEN ${loadOldOfRow} END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
           FROM (SELECT k.*, greatest(v.counter, ${floor}) AS counter,
@@ -196,7 +194,7 @@ BEGIN
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, ${readIsStale} AS stale, ${shownEpoch} AS epoch, v.counter, to_json(${loadAuthority})::text AS record
+    FROM (SELECT k.n, ${readIsStale} AS stale, ${shownEpoch} AS epoch, v.counter, to_json(${loadAuthorityOfRow})::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
           OFFSET 0) found;
@@ -268,6 +266,10 @@ ${beforeList}
     _ignored := ${code}.tell_listed((${code}.keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
   END IF;
 END $switchback$;
+
+-- name: load_by_call
+-- For a key from a row, where there are partitions. See load in layout.sql.
+(${code}.load_${side}(ARRAY[ROW(${keyOfK})::${code}.key]))[1]
 
 -- name: store_round
 CASE cardinality(_keys) WHEN 1 THEN ${code}.store_old_one(_keys[1], _given[1]) ELSE ${code}.store_old(_keys, _given) END
