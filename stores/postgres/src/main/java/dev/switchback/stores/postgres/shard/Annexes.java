@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
@@ -54,13 +55,15 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
                 if (site.beginFrom(installed, session, "REPEATABLE READ")
                         && !session.hasRelation(annex.tables().getFirst())) {
                     CatalogChange made = CatalogChange.of(session, "the group's new tables", "", annex.create());
-                    session.commit(site.names()
-                            .scope()
-                            .with("objects", Sql.literal(Json.text(made.objects())))
-                            .render(TEMPLATES + "note_objects"));
+                    session.commit(noting(site.names(), made.objects()));
                 }
             });
         }
+    }
+
+    /** The statement that counts these objects among those that the move has made in the new store. */
+    static String noting(Names names, List<CatalogChange.Added> objects) {
+        return names.scope().with("objects", Sql.literal(Json.text(objects))).render(TEMPLATES + "note_objects");
     }
 
     /** The changes that are not of the new tables. */

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Trust;
@@ -169,6 +170,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
             } else {
                 make(session, each);
                 revokeDefaults(session, each);
+                noteView(session, each);
             }
         }
         session.execute("SET LOCAL check_function_bodies = on;" + new Trust(names).bindGuards());
@@ -188,6 +190,16 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
                 each.key().name(),
                 each.amendment(),
                 each.make()));
+    }
+
+    /** It must go with the new store's tables if the move is removed. */
+    private void noteView(Session session, Redefinition made) {
+        if (!made.inOldStore() && made.definition() != null && made.key().kind().equals("view")) {
+            String view = made.key().holder();
+            String type = session.texts("SELECT (pg_identify_object('pg_class'::regclass, ?::regclass, 0)).type", view)
+                    .getFirst();
+            session.execute(Annexes.noting(names, List.of(new CatalogChange.Added(type, view))));
+        }
     }
 
     /** Such as the comment that goes with a dropped index. */

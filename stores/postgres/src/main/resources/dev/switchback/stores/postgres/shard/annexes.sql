@@ -7,7 +7,7 @@ SELECT bool_and(authority) FROM ${move}.fences
 BEGIN ${statement} EXCEPTION WHEN duplicate_object OR duplicate_schema THEN NULL; END
 
 -- name: note_objects
-UPDATE ${move}.move SET objects = objects || ${objects}::jsonb;
+UPDATE ${move}.move SET objects = objects || ${objects}::jsonb WHERE NOT objects @> ${objects}::jsonb;
 
 -- name: agree
 -- The old store's definitions as amend saw them, so that a later change shows. The new store's were made from those.
