@@ -46,6 +46,8 @@ public record Alteration(
     }
 
     /**
+     * A column that is added.
+     *
      * @param inOldStore true throughout a migration within one store
      * @param filler where no constant default tells what the rows that exist hold: what they get until each is sent again
      */
