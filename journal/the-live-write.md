@@ -21,6 +21,7 @@ The guess was that only the update's planning grew with them. That was the large
 | The update names its rows' partitions | 3.06; 11.7 | 0.53; 1.72 |
 | No `tags_stand` without a condition; the row lock is planned for its key; the guard against rewrites opens no partition | 2.43; 10.7, and 6.0 in a second run | 0.42; 1.10 |
 | A round of one key has that key in a variable | 2.30; 5.83 | 0.44; 1.32 |
+| So has each key of a group of reads | 2.03; 3.81 | 0.44; 0.72 |
 
 A cached plan prunes before it opens partitions only if its key is a parameter. With a key from `unnest`, or with `FOR UPDATE`, it opens them all. A tenth of the calls were groups, and took half of the time.
 What is left is that a cached plan locks every partition, about 0.6 ms for 500. Planning every statement for its key would end that, but would also ask again all that we have the planner ask once. It was not built.
