@@ -12,6 +12,12 @@ final class Baseline {
     /** The fewest whose median outvotes one bad moment. */
     private static final int RESTS_FOR_THE_P90 = 3;
 
+    /** No mirror or distance explains a p90 of this many targets, and of this many times what it was before the work. */
+    private static final double SWAMPED_TARGETS = 10;
+
+    private static final double SWAMPED_RISE = 4;
+
+    private final double p90BeforeMillis;
     private final Deque<Writes> latestFirst = new ArrayDeque<>();
     private final Deque<Double> latestP90s = new ArrayDeque<>();
 
@@ -21,7 +27,8 @@ final class Baseline {
      */
     Baseline(Writes before) {
         // A step's stall may have made over a tenth of them slow.
-        latestP90s.add(Math.min(before.percentileMillis(90), 2 * before.percentileMillis(50)));
+        p90BeforeMillis = Math.min(before.percentileMillis(90), 2 * before.percentileMillis(50));
+        latestP90s.add(p90BeforeMillis);
     }
 
     void add(Writes rest) {
@@ -40,6 +47,11 @@ final class Baseline {
 
     double p90Millis() {
         return latestP90s.stream().sorted().toList().get((latestP90s.size() - 1) / 2);
+    }
+
+    /** A queue of that length outlasts a rest, which then says nothing of who causes it. */
+    boolean isSwamped(double targetMillis) {
+        return p90Millis() > Math.max(targetMillis * SWAMPED_TARGETS, p90BeforeMillis * SWAMPED_RISE);
     }
 
     double shareOver(double limitMillis) {

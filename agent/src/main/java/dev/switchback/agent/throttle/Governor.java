@@ -26,7 +26,7 @@ public final class Governor {
     private final List<Turn> waiting = new ArrayList<>();
     private final List<Turn> held = new ArrayList<>();
     private final Level level = new Level();
-    private final List<Double> pressures = new ArrayList<>();
+    private final List<Sample> samples = new ArrayList<>();
     private Rests rests = new Rests();
 
     /** One shard at work. The governor guards its fields. */
@@ -40,8 +40,9 @@ public final class Governor {
      * How a shard's writes have just fared.
      *
      * @param mostStreams what is left of its window's slow writes affords no more
+     * @param swamped its writes cannot tell what the work does to them, so one stream is all that is safe
      */
-    record Sample(double pressure, double mostStreams, double p90Millis) {}
+    record Sample(double pressure, double mostStreams, double p90Millis, boolean swamped) {}
 
     /** The right to run one chunk. Each waiter has its own signal, so that a turn wakes one thread. */
     static final class Turn {
@@ -81,16 +82,17 @@ public final class Governor {
     }
 
     synchronized void steer(Seat seat, Sample sample) {
-        seat.level.steer(sample.pressure() / OWN_TOLERANCE, sample.mostStreams());
+        seat.level.steer(
+                sample.pressure() / OWN_TOLERANCE,
+                sample.swamped() ? Math.min(1, sample.mostStreams()) : sample.mostStreams());
         seat.p90Millis = sample.p90Millis();
-        pressures.add(sample.pressure());
-        if (pressures.size() >= seats.size()) {
-            double mean = pressures.stream()
-                    .mapToDouble(Double::doubleValue)
-                    .average()
-                    .orElseThrow();
-            level.steer(mean, (double) Pace.STREAMS * seats.size());
-            pressures.clear();
+        samples.add(sample);
+        if (samples.size() >= seats.size()) {
+            double mean =
+                    samples.stream().mapToDouble(Sample::pressure).average().orElseThrow();
+            boolean swamped = samples.stream().filter(Sample::swamped).count() * 2 > samples.size();
+            level.steer(mean, swamped ? 1 : (double) Pace.STREAMS * seats.size());
+            samples.clear();
         }
         grant();
     }

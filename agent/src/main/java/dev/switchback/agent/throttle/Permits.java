@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Permits {
     private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
+    /** Work follows a step, after which every session plans anew. Until that is over the level stays at its first value. */
+    private static final Duration AFTER_A_STEP = Duration.ofMillis(400);
+
     private final WriteLatency latency;
     private final Governor governor;
     private final Cap cap = new Cap();
@@ -59,11 +62,12 @@ public final class Permits {
 
     /** One stretch of one kind of work. What it learns is not kept, since a step between two may change what writes cost. */
     public final class Stint implements AutoCloseable {
-        private final long beganNanos = System.nanoTime();
+        private final long judgedFromNanos = System.nanoTime() + AFTER_A_STEP.toNanos();
         private final Governor.Seat seat = governor.join();
         private final Pace pace;
-        private final Baseline baseline = new Baseline(latency.between(beganNanos - Tail.WINDOW_NANOS, beganNanos));
-        private long observedNanos = beganNanos;
+        private final Baseline baseline =
+                new Baseline(latency.between(judgedFromNanos - Tail.WINDOW_NANOS, judgedFromNanos));
+        private long observedNanos = judgedFromNanos;
         private Tail tail = Tail.of(targetMillis, baseline);
         private volatile @Nullable String reason;
 
@@ -134,19 +138,23 @@ public final class Permits {
 
         private double spent(long now) {
             long from = now - Tail.WINDOW_NANOS;
-            return tail.spent(latency.between(from, beganNanos), latency.between(Math.max(from, beganNanos), now));
+            return tail.spent(
+                    latency.between(from, judgedFromNanos), latency.between(Math.max(from, judgedFromNanos), now));
         }
 
         private void steer(Writes latest, double spent, Duration replicaLag) {
             boolean lags = replicaLag.compareTo(LAG_LIMIT) > 0;
+            boolean swamped = baseline.isSwamped(targetMillis);
             double mostStreams = lags ? 0 : Pace.STREAMS * (1 - spent * spent);
-            governor.steer(seat, new Governor.Sample(tail.pressure(latest), mostStreams, latest.percentileMillis(90)));
+            governor.steer(
+                    seat,
+                    new Governor.Sample(tail.pressure(latest), mostStreams, latest.percentileMillis(90), swamped));
             if (lags) {
                 reason = "replica lag " + replicaLag.toSeconds() + " s";
             } else if (mostStreams < 2) {
                 reason = "too many writes have lately taken over %.0f ms".formatted(tail.slowMillis());
             } else {
-                reason = governor.holdsBack(seat)
+                reason = swamped || governor.holdsBack(seat)
                         ? "writes are queueing, p99 %.0f ms".formatted(latest.percentileMillis(99))
                         : null;
             }

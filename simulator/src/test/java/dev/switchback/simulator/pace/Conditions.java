@@ -27,6 +27,9 @@ final class Conditions {
     /** The agent sees none of the writes, as with plain SQL. */
     boolean unrouted;
 
+    /** Every write waits so much longer from the copy's start, as behind a queue that expand has left. */
+    double backlogMillis;
+
     double stallMillis = 35;
 
     /** A shard stalls each time that so many have been copied, as for a new WAL file. */

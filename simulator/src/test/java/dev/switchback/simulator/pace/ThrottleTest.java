@@ -115,6 +115,17 @@ class ThrottleTest {
     }
 
     @Test
+    void writesThatHaveComeToTakeSecondsLeaveEachAgentOneStream() {
+        List<Result> runs = run(given -> {
+            given.records = 100_000;
+            given.writesPerSecond = 100;
+            given.backlogMillis = 1_000;
+        });
+
+        assertThat(runs).allSatisfy(run -> assertThat(run.seconds()).isBetween(35.0, 100.0));
+    }
+
+    @Test
     void aSlowDiskIsNotHeldAgainstTheCopyAndIsNoExcuseForAQueue() {
         List<Result> runs = run(given -> given.medianWriteMillis = 25);
 

@@ -174,7 +174,7 @@ final class Trial {
                 copy.slowed().ifPresent(reasons::add);
             }
             for (writesDue += given.writesPerSecond * (to - from) / 1000; writesDue >= 1; writesDue--) {
-                Write write = new Write(this, to, timeOf(given.medianWriteMillis));
+                Write write = new Write(this, to, timeOf(given.medianWriteMillis) + (to < 0 ? 0 : given.backlogMillis));
                 if (to >= 0) {
                     writes.add(write);
                 }
