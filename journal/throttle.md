@@ -1,4 +1,6 @@
 # What the throttle steers by
+This is the first throttle, which [the second](second-throttle.md) replaced.
+
 ## Problem
 The copy should take all the room that a write p99 of 20 ms leaves. The agent sees about 200 writes of a shard in each 200 ms, and only
 its own part of each.

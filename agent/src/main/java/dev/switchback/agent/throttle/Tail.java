@@ -51,7 +51,8 @@ record Tail(double lateMillis, double slowMillis, double foreignShare) {
     double spent(Writes before, Writes during) {
         double allowed = ownShare() * Math.max(FEWEST_IN_A_WINDOW, before.count() + during.count());
         double earlier = Math.clamp(before.over(slowMillis) - foreignShare * before.count(), 0, allowed / 2);
-        double own = Writes.withoutAFreak(during.stallsOver(slowMillis), allowed / 4) - foreignShare * during.count();
+        double own = Writes.withoutAFreak(during.stallsOver(slowMillis), allowed / 4)
+                - LEAST_RISE * foreignShare * during.count();
         return (earlier + Math.max(0, own)) / allowed;
     }
 
