@@ -46,6 +46,11 @@ The profile is flat but for `tags_stand`, at 3.6 of the 26. So there is no one t
 Only their sum was timed under load, on an idle machine and beside a new throttle. Expand made 384 and 265 slow writes in two runs, for 550 and 798.
 The aim of 200 for all steps is **missed**. `status` showed the first chunk after 2.46 s, for 2.5 to 2.7: **no real gain**, against an aim of 1 s.
 
+Later runs gave expand 370 to 440. In one whole job on 100,000 records, expand made 274, cutover 33, rollback 18 and contract 510. The longest waits were
+97, 38 and, at contract, 196 ms, which misses 100. After expand's lock, and after attach's, single calls still took 14 to 29 ms. So what is left is planning.
+Contract still drops the old functions under its lock, since their views pin the columns that go. On 64 shards of one machine, at 6,250 writes a second, expand alone
+made requests fail. Nothing yet has shards take turns at it.
+
 ## Where the time before the first chunk went
 
 | | ms |
