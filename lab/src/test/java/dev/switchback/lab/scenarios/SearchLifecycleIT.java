@@ -195,6 +195,11 @@ class SearchLifecycleIT extends SearchScenario {
         assertThat(refused("contract", "--yes").codes()).contains("not_cut_over");
         assertThat(blockersOf(Operator.REFUSED, "release", "--index", INDEX).codes())
                 .contains("migration_running");
+        String move =
+                "migration: %s-move\ndataset: employees\nreversible_for: 1s\nto: {store: other}".formatted(migration);
+        assertThat(blockersOf(Operator.REFUSED, "start", cluster.file("move.yaml", move))
+                        .codes())
+                .contains("migration_running");
 
         run("cutover");
         assertThat(refused("approve").codes()).containsExactly("not_verified_since_cutover");
@@ -210,12 +215,6 @@ class SearchLifecycleIT extends SearchScenario {
         assertThat(refused("contract", "--yes").codes()).contains("not_verified_since_cutover", "not_approved");
         finish();
         assertThat(refused("rollback").codes()).containsExactly("contracted");
-
-        String move =
-                "migration: %s-move\ndataset: employees\nreversible_for: 1s\nto: {store: other}".formatted(migration);
-        assertThat(blockersOf(Operator.REFUSED, "start", cluster.file("move.yaml", move))
-                        .codes())
-                .contains("dataset_indexed");
     }
 
     @Test
