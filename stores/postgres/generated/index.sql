@@ -83,13 +83,47 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
   _fitting integer;
   _step integer := 1;
+  _stream refcursor;
+  _query text;
 BEGIN
+  -- A move's old store that has handed the layout on would take later records for deleted.
+  IF to_regnamespace('"switchbackmv_employees"') IS NOT NULL THEN
+    IF NOT EXISTS (SELECT FROM "switchbackix_employees".layouts WHERE layout = _layout) THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'this store does not feed the index';
+    END IF;
+  END IF;
   asked := cardinality(_parts) / 1;
   passed := 0;
   bytes := 0;
+  -- One query gives them one by one, so nothing need be measured first. For a few, planning it would cost more.
+  IF asked >= 64 AND true AND getdatabaseencoding() = 'UTF8' THEN
+    BEGIN
+      _query := "switchbackix_employees".use_query_of(_layout);
+      OPEN _stream NO SCROLL FOR EXECUTE format('SELECT ARRAY[k.k1::text], coalesce(_v.epoch, 0), coalesce(_v.counter, 0),
+       CASE WHEN num_nonnulls(_w._record) > 0 THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
+%1$s
+) _d) END, NULL::text
+FROM unnest($1) k CROSS JOIN LATERAL (%2$s OFFSET 0) _w
+LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) _v ON true', _query, "switchbackfn_employees".each_shown()) USING "switchbackfn_employees".keys_of(_parts);
+      WHILE bytes <= 2097152 LOOP
+        FETCH _stream INTO entry;
+        EXIT WHEN NOT FOUND;
+        passed := passed + 1;
+        bytes := bytes + coalesce(octet_length(entry.source), 0);
+        RETURN NEXT;
+      END LOOP;
+      CLOSE _stream;
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      RAISE;
+    WHEN OTHERS OR assert_failure THEN
+      NULL; -- The layout's own function finds out whose fault it is.
+    END;
+  END IF;
+  -- That function holds all its records at once, so they are measured first.
   IF asked > 1 THEN
     BEGIN
-      _fitting := "switchbackfn_employees".fitting("switchbackfn_employees".keys_of(_parts), 2097152);
+      _fitting := passed + "switchbackfn_employees".fitting("switchbackfn_employees".keys_of(_parts[passed * 1 + 1:]), 2097152);
     EXCEPTION WHEN lock_not_available THEN
       RAISE;
     WHEN OTHERS THEN
@@ -102,6 +136,9 @@ BEGIN
     passed := passed + _step;
     FOR entry IN EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, $2)', '"switchbackix_employees"', _layout)
                  USING _parts[(passed - _step) * 1 + 1:passed * 1], _size LOOP
+      IF entry.failure IS NOT NULL AND entry.source IS NULL THEN
+        entry.source := "switchbackix_employees".salvage(_layout, entry.key);
+      END IF;
       IF getdatabaseencoding() <> 'UTF8' THEN
         BEGIN
           PERFORM convert_to(entry.source, 'UTF8');
@@ -241,16 +278,24 @@ CREATE FUNCTION switchbackix_employees.divide(_layout bigint) RETURNS void
     SET xmloption TO 'content'
     SET lock_timeout TO '2s'
     AS $$
+DECLARE
+  _records bigint;
+  _bounds json;
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
   PERFORM FROM "switchbackix_employees".layouts WHERE layout = _layout FOR UPDATE;
-  IF FOUND AND NOT EXISTS (SELECT FROM "switchbackix_employees".ranges WHERE layout = _layout) THEN
-    WITH cut AS (SELECT * FROM "switchbackfn_employees".cut_keys()),
-    counted AS (UPDATE "switchbackix_employees".layouts SET total_records = (SELECT _records FROM cut) WHERE layout = _layout)
-    INSERT INTO "switchbackix_employees".ranges (layout, id, after, upto, copied)
-    SELECT _layout, i, "switchbackfn_employees".parts_of(_bounds[i - 1]), "switchbackfn_employees".parts_of(_bounds[i]), i > cardinality(_bounds)
-    FROM cut, generate_series(1, cardinality(_bounds) + 1) i;
+  IF NOT FOUND OR EXISTS (SELECT FROM "switchbackix_employees".ranges WHERE layout = _layout) THEN
+    RETURN;
   END IF;
+  SELECT * INTO _records, _bounds FROM (SELECT c._records AS estimate,
+       to_json(ARRAY(SELECT to_json("switchbackfn_employees".parts_of(bound)) FROM (SELECT unnest(c._bounds) AS bound) b)) AS cuts
+FROM "switchbackfn_employees".cut_keys() c) s;
+  -- Whatever lies past the last bound was written since mirroring began, so that range needs no copy.
+  INSERT INTO "switchbackix_employees".ranges (layout, id, after, upto, copied)
+  SELECT _layout, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
+  FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
+        FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  UPDATE "switchbackix_employees".layouts SET total_records = _records WHERE layout = _layout;
 END $$;
 
 CREATE FUNCTION switchbackix_employees.documents_3(_parts text[], _from text[], _upto text[], _size integer) RETURNS SETOF switchbackix_employees.entry
@@ -280,9 +325,6 @@ DECLARE
   _entries "switchbackix_employees".entry[];
   _half integer;
   _context text;
-  _field name;
-  _member text;
-  _members text;
 BEGIN
   -- Gathered first, because rows that have been returned stay returned when a later one fails.
   _entries := ARRAY(
@@ -309,24 +351,7 @@ EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF _half = 0 THEN
     -- A query that fails with no record too is the layout's outage, and no record's fault.
     PERFORM FROM "switchbackix_employees".documents_3('{}', NULL, NULL, 0);
-    -- Searches still find it by the fields that can be made. The server leaves out the work for the others.
-    FOREACH _field IN ARRAY ARRAY['id', 'name', 'periods', 'recent_pay']::text[] LOOP
-      BEGIN
-        EXECUTE format('WITH record AS (SELECT ($1).*) SELECT coalesce(to_json(_d.%I)::text, ''null'') FROM (%s) _d',
-                       _field, '
-SELECT id, name, jsonb_array_length(pay_history) AS periods,
-       jsonb_path_query_array(pay_history, ''$[last - 14 to last]'') AS recent_pay
-FROM record
-')
-        INTO _member USING ("switchbackfn_employees".load_shown("switchbackfn_employees".keys_of(_parts)))[1];
-        _members := concat_ws(',', _members, to_json(_field) || ':' || _member);
-      EXCEPTION WHEN OTHERS OR assert_failure THEN
-        IF left(SQLSTATE, 2) IN ('40', '53', '55', '58') THEN
-          RAISE;
-        END IF;
-      END;
-    END LOOP;
-    RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), '{' || nullif(_members, '') || '}',
+    RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL::text,
                         'the document query failed: ' || -- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
 CASE WHEN (-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
 (split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
@@ -356,10 +381,13 @@ CREATE FUNCTION switchbackix_employees.finish_round(_layout bigint, _round bigin
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  -- The verdict is given only if the verified ranges join up from one infinity to the other.
   PERFORM FROM "switchbackix_employees".layouts WHERE layout = _layout FOR UPDATE;
   UPDATE "switchbackix_employees".layouts SET verified_round = round, verdict_mark = round_mark, verdict_horizon = round_horizon
-  WHERE layout = _layout AND verified_round < round AND round = _round AND (SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
-FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchbackix_employees".ranges WHERE layout = _layout) r);
+  WHERE layout = _layout AND round = _round AND verified_round < round AND (
+    SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous)
+           AND count(*) FILTER (WHERE upto IS NULL) = 1
+    FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchbackix_employees".ranges WHERE layout = _layout) r);
   IF FOUND THEN
     DELETE FROM "switchbackix_employees".differences WHERE layout = _layout AND round < (SELECT round FROM "switchbackix_employees".layouts WHERE layout = _layout);
   END IF;
@@ -552,6 +580,69 @@ BEGIN
   RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated while it has a search index', TG_TABLE_NAME), HINT = 'Use DELETE.';
 END $$;
 
+CREATE FUNCTION switchbackix_employees.salvage(_layout bigint, _key text[]) RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $$
+DECLARE
+  _query text := "switchbackix_employees".use_query_of(_layout);
+BEGIN
+  IF to_regproc('"switchbackfn_employees"' || '.load_shown') IS NULL THEN
+    RETURN "switchbackix_employees".salvage_from(_query, ("switchbackfn_employees".load_old("switchbackfn_employees".keys_of(_key)))[1]);
+  END IF;
+  RETURN "switchbackix_employees".salvage_from(_query, ("switchbackfn_employees".load_shown("switchbackfn_employees".keys_of(_key)))[1]);
+END $$;
+
+CREATE FUNCTION switchbackix_employees.salvage_from(_query text, _record anyelement) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _gives_row text := format('SELECT 1 FROM (%s) _d', _query);
+  _unread jsonb := '{}';
+  _name text;
+BEGIN
+  -- A query that fails before it gives a row gets nulls in place of the values that it fails on.
+  IF "switchbackix_employees".tried(_gives_row, _record, _unread) IS NULL THEN
+    SELECT jsonb_object_agg(attname, NULL::text) INTO _unread
+    FROM pg_type t JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+    WHERE t.oid = pg_typeof(_record);
+    -- A domain may refuse a null.
+    _unread := _unread - ARRAY(SELECT name FROM jsonb_object_keys(_unread) name
+                               WHERE "switchbackix_employees".tried('SELECT 1', _record, jsonb_build_object(name, NULL)) IS NULL);
+    FOR _name IN SELECT jsonb_object_keys(_unread) LOOP
+      IF "switchbackix_employees".tried(_gives_row, _record, _unread - _name) IS NOT NULL THEN
+        _unread := _unread - _name;
+      END IF;
+    END LOOP;
+  END IF;
+  IF ("switchbackix_employees".tried(_gives_row, _record, _unread))[1] IS NULL THEN
+    RETURN NULL;
+  END IF;
+  -- Asked for one field, the server leaves out the work for the others.
+  RETURN (
+    SELECT concat('{', string_agg(to_json(field) || ':' || ("switchbackix_employees".tried(
+      format('SELECT coalesce(to_json(_d.%I)::text, ''null'') FROM (%s) _d', field, _query), _record, _unread))[1], ',' ORDER BY n), '}')
+    FROM json_object_keys(("switchbackix_employees".tried(
+      format('SELECT to_json(_e.*) FROM (SELECT _d.* FROM (SELECT) _o LEFT JOIN (%s) _d ON false) _e', _query),
+      _record, _unread))[1]::json) WITH ORDINALITY f(field, n));
+END $$;
+
 CREATE FUNCTION switchbackix_employees.source(_layout bigint) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     SET jit TO 'off'
@@ -650,6 +741,34 @@ CREATE FUNCTION switchbackix_employees.ticket() RETURNS text
   SELECT json_build_object('layout', min(authority), 'mark', 0, 'parts', json_build_array(json_build_object('shard', 0, 'epochs', array_agg(epoch ORDER BY slice))))::text
   FROM "switchback_employees".fences
 $$;
+
+CREATE FUNCTION switchbackix_employees.tried(_query text, _record anyelement, _unread jsonb) RETURNS text[]
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _value text;
+BEGIN
+  EXECUTE 'WITH record AS (SELECT ($1).* OFFSET 0) ' || _query INTO _value USING jsonb_populate_record(_record, _unread);
+  RETURN ARRAY[_value];
+EXCEPTION WHEN OTHERS OR assert_failure THEN
+  IF left(SQLSTATE, 2) IN ('40', '53', '55', '58') THEN
+    RAISE;
+  END IF;
+  RETURN NULL;
+END $_$;
+
+CREATE FUNCTION switchbackix_employees.use_query_of(_layout bigint) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  p record;
+BEGIN
+  SELECT prosrc, proconfig INTO p FROM pg_proc WHERE oid = format('%s.documents_%s', '"switchbackix_employees"', _layout)::regproc;
+  PERFORM set_config(split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), true)
+  FROM unnest(p.proconfig) setting;
+  RETURN -- An index's query, from where feed.sql has put it in the function p.
+substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)');
+END $$;
 
 CREATE FUNCTION switchbackix_employees.versions_after(_layout bigint, _from text[], _size integer, _recent boolean) RETURNS TABLE(key text[], epoch bigint, counter bigint)
     LANGUAGE plpgsql STABLE
@@ -756,7 +875,8 @@ CREATE TABLE switchbackix_employees.layouts (
     overflows_mended bigint DEFAULT 0 NOT NULL,
     source jsonb,
     source_fields text,
-    source_mark text
+    source_mark text,
+    has_large_document boolean DEFAULT false NOT NULL
 );
 
 CREATE TABLE switchbackix_employees.ranges (

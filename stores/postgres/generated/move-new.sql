@@ -195,7 +195,7 @@ CREATE TYPE switchbackfn_leave_requests.written AS (
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17099::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17108::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -220,6 +220,26 @@ CREATE FUNCTION switchback_leave_requests.zone() RETURNS text
     LANGUAGE sql IMMUTABLE
     AS $$SELECT NULL::text$$;
 
+CREATE FUNCTION switchbackfn_leave_requests.accept_deposit(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, stamps), "switchbackfn_leave_requests".require_same_amendment(stamps)
+  FROM (SELECT DISTINCT stamps::bigint[] FROM "switchbackmv_leave_requests".deposits WHERE link = _link) part;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.added_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  IF NOT "switchbackfn_leave_requests".has_additions() THEN
+    RETURN NULL;
+  END IF;
+  RETURN "switchbackfn_leave_requests".with_added(_link, ARRAY(
+    SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) k WHERE (0 * 1 + 0 / 1)::integer = _link), NULL);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.added_rows(_keys switchbackfn_leave_requests.key[]) RETURNS SETOF switchbackfn_leave_requests.addition
     LANGUAGE plpgsql STABLE
     AS $_$
@@ -227,16 +247,16 @@ DECLARE
   _table record;
 BEGIN
   FOR _table IN
-    SELECT relation, key, identity, array_agg(name) AS names FROM "switchbackfn_leave_requests".added_columns
+    SELECT relation, matches, identity, array_agg(name) AS names, jsonb_object_agg(name, origin) AS origins
+    FROM "switchbackfn_leave_requests".added_columns
     WHERE key || identity <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation))
     GROUP BY 1, 2, 3
   LOOP
     RETURN QUERY EXECUTE format(
-      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s)
+      'SELECT k, jsonb_build_object(''relation'', $2, ''identity'', %s, ''values'', %s, ''origins'', $3)
        FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t',
-      "switchbackfn_leave_requests".as_texts(_table.identity), "switchbackfn_leave_requests".as_texts(_table.names), _table.relation,
-      (SELECT string_agg(format('t.%I = k.k%s', name, n), ' AND ') FROM unnest(_table.key) WITH ORDINALITY c(name, n)))
-    USING _keys, _table.relation;
+      "switchbackfn_leave_requests".as_texts(_table.identity), "switchbackfn_leave_requests".as_texts(_table.names), _table.relation, _table.matches)
+    USING _keys, _table.relation, _table.origins;
   END LOOP;
 END $_$;
 
@@ -519,20 +539,23 @@ CREATE FUNCTION switchbackfn_leave_requests.begin_round(_link integer, _round bi
     SET lc_monetary TO 'C'
     AS $$
 #variable_conflict use_column
-DECLARE
-  _open "switchbackmv_leave_requests".ranges;
-  _last "switchbackfn_leave_requests".key;
 BEGIN
   UPDATE "switchbackmv_leave_requests".links SET round = _round, round_fingerprint = "switchbackfn_leave_requests".fingerprint() || _old_fingerprint WHERE link = _link AND round < _round;
   IF FOUND THEN
     UPDATE "switchbackmv_leave_requests".ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE link = _link;
     -- What has been inserted since the last round gets a range with an end.
-    SELECT * INTO _open FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND upto IS NULL;
-    _last := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
-    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > "switchbackfn_leave_requests".key_of(_open.after)) THEN
-      UPDATE "switchbackmv_leave_requests".ranges SET upto = "switchbackfn_leave_requests".parts_of(_last) WHERE link = _link AND id = _open.id;
-      INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied) VALUES (_link, _open.id + 1, "switchbackfn_leave_requests".parts_of(_last), true);
-    END IF;
+    DECLARE
+      _open "switchbackmv_leave_requests".ranges := (SELECT r FROM "switchbackmv_leave_requests".ranges r WHERE link = _link AND upto IS NULL);
+      _last "switchbackfn_leave_requests".key :=
+        (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
+    BEGIN
+      IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
+         AND (_open.after IS NULL OR _last > ("switchbackfn_leave_requests".keys_of(_open.after))[1]) THEN
+        UPDATE "switchbackmv_leave_requests".ranges SET upto = "switchbackfn_leave_requests".parts_of(_last) WHERE link = _link AND id = _open.id;
+        INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied)
+        VALUES (_link, _open.id + 1, "switchbackfn_leave_requests".parts_of(_last), true);
+      END IF;
+    END;
   END IF;
 END $$;
 
@@ -644,7 +667,7 @@ CREATE FUNCTION switchbackfn_leave_requests.blocks() RETURNS TABLE(name text, st
     AS $$
 BEGIN
   RETURN QUERY SELECT s.* FROM "switchbackmv_leave_requests".move m,
-    ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
@@ -755,7 +778,8 @@ BEGIN
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
   RETURN (
   SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
-                   ARRAY(SELECT c::text FROM "switchbackfn_leave_requests".circumstances c))
+                   ARRAY(SELECT c::text FROM "switchbackfn_leave_requests".circumstances c), nullif(false, false),
+                   (SELECT sum(hashtextextended(version, id::bigint) >> 20) FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s))
   FROM (
 -- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
             SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
@@ -792,10 +816,19 @@ CREATE FUNCTION switchbackfn_leave_requests.chunk_end(_link integer, _after swit
 #variable_conflict use_column
 DECLARE
   _skip bigint := _size::bigint * 1 - 1;
-  _own "switchbackfn_leave_requests".key[] := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, _skip + 1)) k WHERE (0 * 1 + 0 / 1)::integer = _link);
-  _fitting integer := "switchbackfn_leave_requests".parcelful(_own);
+  _own "switchbackfn_leave_requests".key[];
+  _fitting integer;
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  -- Loading each record by its key, to measure its text, would cost more than copying it.
+  RETURN (SELECT key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))) t(key, n, bytes) WHERE n > _skip OR bytes > 2097152 LIMIT 1);
+  _own := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, _skip + 1)) k
+                WHERE (0 * 1 + 0 / 1)::integer = _link);
+  _fitting := "switchbackfn_leave_requests".parcelful(_own);
   IF _fitting IS NOT NULL THEN
     RETURN _own[_fitting];
   END IF;
@@ -958,6 +991,10 @@ DECLARE
   _skip bigint := _size;
   _upto "switchbackfn_leave_requests".key;
 BEGIN
+  -- An index may yet have to be sent a delete, and that needs its version.
+  IF to_regproc('"switchbackix_leave_requests"' || '.ticket') IS NOT NULL THEN
+    RETURN NULL;
+  END IF;
   _upto := (SELECT ROW(t.*)::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
 (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
 UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
@@ -1061,13 +1098,18 @@ DECLARE
   _unread text[];
   _held "switchbackfn_leave_requests".item[];
   _versions "switchbackfn_leave_requests".item[];
+  _id integer := _range;
+  _passed integer := _parcel.size;
   _expected integer;
   _stored boolean := true;
   _context text;
 BEGIN
   PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
-  UPDATE "switchbackmv_leave_requests".ranges SET copied_to = _ends, copied = _ends = upto, copied_records = copied_records + _parcel.size
-  WHERE link = _link AND id = _range AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  -- Only if the range is still where the chunk found it.
+  UPDATE "switchbackmv_leave_requests".ranges
+  SET copied_to = _ends, copied = _ends IS NOT DISTINCT FROM upto,
+      copied_records = copied_records + _passed 
+  WHERE link = _link AND id = _id AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
   IF NOT FOUND THEN
     RETURN false;
   END IF;
@@ -1123,6 +1165,7 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
   IF _unread IS NOT NULL THEN
     PERFORM "switchbackfn_leave_requests".keep_unread(_link, _unread, _held, _versions);
   END IF;
+  PERFORM "switchbackfn_leave_requests".keep_added_of_copy(_link, _parcel, _held, _versions) WHERE _parcel.unfit IS NOT NULL;
   RETURN true;
 END $$;
 
@@ -1169,6 +1212,7 @@ BEGIN
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(r);
+  parcel.unfit := "switchbackfn_leave_requests".added_between(_link, _after, _upto);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.count_tombstones(_link integer, _from text[], _size integer, OUT tombstones bigint, OUT records bigint, OUT ends text[]) RETURNS record
@@ -1253,10 +1297,16 @@ DECLARE
   _shown boolean;
   _tags text[];
 BEGIN
-  PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
-  _present := FOUND;
+  IF false THEN
+    _present := "switchbackfn_leave_requests".lock_partitioned_root(k);
+  ELSE
+    PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+    _present := FOUND;
+  END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, ARRAY['*', CASE WHEN array_remove(_if_match || _if_none_match, '*') <> '{}' AND "switchbackfn_leave_requests".tags_stand()
+  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
+                     AND "switchbackfn_leave_requests".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0))
   INTO _present, _shown, _tags, _answer.counter
@@ -1304,6 +1354,12 @@ BEGIN
             AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
             AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.deposited(_link integer) RETURNS pg_snapshot
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT deposited FROM "switchbackfn_leave_requests".backlogs WHERE link = _link AND stamp = "switchbackfn_leave_requests".stamp_of(_link)
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.detach(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void
     LANGUAGE plpgsql
@@ -1409,14 +1465,16 @@ CREATE FUNCTION switchbackfn_leave_requests.divide(_link integer, _epoch bigint,
     SET lc_monetary TO 'C'
     AS $$
 BEGIN
-  UPDATE "switchbackmv_leave_requests".links SET total_records = _records
-  WHERE link = _link AND readmit = _epoch AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link);
-  IF FOUND THEN
-    INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, upto, copied)
-    SELECT _link, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
-    FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
-          FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _epoch FOR NO KEY UPDATE;
+  IF NOT FOUND OR EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
+    RETURN;
   END IF;
+  -- Whatever lies past the last bound was written since mirroring began, so that range needs no copy.
+  INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, upto, copied)
+  SELECT _link, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
+  FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
+        FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  UPDATE "switchbackmv_leave_requests".links SET total_records = _records WHERE link = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.drift(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS SETOF switchbackfn_leave_requests.drift
@@ -1461,12 +1519,46 @@ UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN 'SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END AS _record
+FROM (SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY[''public.leave_requests'']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
+
 CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
   PERFORM setval("switchbackfn_leave_requests".slot(_link, n), 0) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n
   WHERE "switchbackfn_leave_requests".slot(_link, n) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.end_last_writes(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".note_unreported(_link),
+          "switchbackfn_leave_requests".serve_alone(_link, _epoch);
+  RETURN false OR "switchbackfn_leave_requests".holds_every_record(_link);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void
@@ -1510,8 +1602,10 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
+DECLARE
+  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
+                          set_config('switchback.landing_1038803020', 'on', true));
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020), set_config('switchback.landing_1038803020', 'on', true);
   IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL
     OR "switchbackfn_leave_requests".is_mirror_at(_stamps[bucket + 1], epoch, authority))
       FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link) <> 16 THEN
@@ -1540,7 +1634,10 @@ BEGIN
       RETURN "switchbackfn_leave_requests".enter_slices(_writing, _slices);
     END IF;
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
-      HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';
+      HINT = CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE NOT "switchback_leave_requests".is_at_home(token))
+        THEN format('It was restored from a dump. If it is a copy that no agent will see, have its owner run: '
+                    'SELECT %s.free_this_copy()', '"switchbackfn_leave_requests"')
+        ELSE 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.' END;
   END IF;
   RETURN _open;
 END $$;
@@ -1663,10 +1760,13 @@ CREATE FUNCTION switchbackfn_leave_requests.finish_round(_link integer) RETURNS 
     SET lc_monetary TO 'C'
     AS $$
 BEGIN
+  -- The verdict is given only if the verified ranges join up from one infinity to the other.
   PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link FOR UPDATE;
   UPDATE "switchbackmv_leave_requests".links SET verified_round = round, verdict_fingerprint = round_fingerprint
-  WHERE link = _link AND verified_round < round AND (SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
-FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchbackmv_leave_requests".ranges WHERE link = _link) r);
+  WHERE link = _link AND true AND verified_round < round AND (
+    SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous)
+           AND count(*) FILTER (WHERE upto IS NULL) = 1
+    FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchbackmv_leave_requests".ranges WHERE link = _link) r);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.fire_deferred(_triggers text) RETURNS void
@@ -1725,6 +1825,35 @@ BEGIN
   DELETE FROM "switchback_leave_requests".unfenced WHERE parts IN (SELECT "switchbackfn_leave_requests".list_unfenced(_link, NULL));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.free_this_copy() RETURNS void
+    LANGUAGE plpgsql
+    SET client_min_messages TO 'warning'
+    AS $_$
+DECLARE
+  _statement text;
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'switchback: this database takes part in a move',
+      HINT = 'To end the move, run switchback rollback --all.';
+  END IF;
+  FOREACH _statement IN ARRAY
+    (SELECT structures::json ->> CASE WHEN is_old THEN 'unguard_old' ELSE 'at_contract' END FROM "switchbackmv_leave_requests".move)
+    || ARRAY(
+-- The user's triggers without their guards, and the comments that came before what they are on.
+WITH fact AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".facts())
+SELECT make FROM (
+  SELECT 1, make FROM fact WHERE kind = 'trigger' AND (holder, name) IN (SELECT holder, name FROM fact WHERE kind = 'guard on')
+  UNION ALL SELECT 2, make FROM "switchbackfn_leave_requests".carried WHERE kind = 'comment on' AND make IS NOT NULL AND NOT (SELECT is_old FROM "switchbackmv_leave_requests".move)
+  UNION ALL SELECT 3, make FROM fact WHERE kind = 'comment on' AND name LIKE 'trigger %') s(turn, make) ORDER BY turn
+    ) || (SELECT format('DROP SCHEMA %s CASCADE', string_agg(name, ', ')) FROM (
+            SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback[a-z]*_' || 'leave_requests' || '$')
+            UNION SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') own(name))
+  LOOP
+    EXECUTE _statement;
+  END LOOP;
+END $_$;
+
 CREATE FUNCTION switchbackfn_leave_requests.gaps(_link integer) RETURNS bigint
     LANGUAGE sql
     AS $$
@@ -1754,12 +1883,67 @@ BEGIN
   RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_additions(_keys switchbackfn_leave_requests.key[] DEFAULT NULL::switchbackfn_leave_requests.key[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
+    RETURN true;
+  ELSIF NOT true THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requests.key) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
   RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
           FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _xid bigint;
+  _preparing boolean := false;
+BEGIN
+  IF NOT EXISTS (
+    SELECT FROM "switchbackmv_leave_requests".fences f
+    WHERE slice BETWEEN _link * 16 AND (_link + 1) * 16 - 1 AND authority AND NOT alone
+      AND f.boot = (SELECT token FROM "switchback_leave_requests".boot WHERE started_at = pg_postmaster_start_time()))
+  THEN
+    RETURN false;
+  END IF;
+  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
+    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
+    IF "switchbackfn_leave_requests".is_lost(_xid) THEN
+      RETURN true;
+    ELSIF _xid < 0 AND NOT _preparing THEN
+      _preparing := pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
+    END IF;
+  END LOOP;
+  RETURN CASE WHEN _preparing THEN "switchbackfn_leave_requests".has_prepared_orphan(_link) ELSE false END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_leave_requests.key) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_prepared_orphan(_link integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".prepared(_link)
+                 WHERE millis > 4000 OR NOT EXISTS (SELECT FROM pg_stat_get_activity(holder)));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_record(k switchbackfn_leave_requests.key) RETURNS boolean
@@ -1797,7 +1981,10 @@ CREATE FUNCTION switchbackfn_leave_requests.has_unsettled(_links integer[]) RETU
 DECLARE
   _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
 BEGIN
-  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE link = ANY (_links) AND xid <> _own)
+  RETURN EXISTS (
+    SELECT FROM (SELECT id, "switchbackfn_leave_requests".oldest_poster(id) AS oldest FROM unnest(_links) id OFFSET 0) l,
+      LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> _own)
       OR NOT EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE only_row AND "switchback_leave_requests".is_at_home(token));
 END $$;
 
@@ -1823,7 +2010,7 @@ BEGIN
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (ARRAY['public.leave_requests']::text[]::regclass[])));
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])));
 END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE(parts text[], hash bigint)
@@ -1940,13 +2127,32 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.holds_transactions(_link integer) RETURNS boolean
     LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
     AS $$
 DECLARE
-  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
-     THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _oldest xid8 := "switchbackfn_leave_requests".oldest_poster(_link);
 BEGIN
-  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE link = _link AND xid <> 0);
+  RETURN EXISTS (
+    SELECT FROM (SELECT xid FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hstore_text(_value jsonb) RETURNS jsonb
@@ -1978,18 +2184,11 @@ CREATE FUNCTION switchbackfn_leave_requests.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (current_setting('application_name'::text) = 'switchback'::text);
 
-CREATE FUNCTION switchbackfn_leave_requests.is_bulk(_xid bigint) RETURNS boolean
-    LANGUAGE plpgsql STABLE
-    AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE xid = _xid AND xid <> 0 OFFSET 20000);
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.is_clash(_state text, _constraint text) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$
   SELECT _state IN ('23505', '23P01')
-      OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]) AND attidentity = 'a')
+      OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) AND attidentity = 'a')
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean
@@ -2018,7 +2217,15 @@ CREATE FUNCTION switchbackfn_leave_requests.is_plain() RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
     AS $$
 BEGIN
-  RETURN "switchbackfn_leave_requests".is_plain_now();
+  RETURN "switchbackfn_leave_requests".is_plain_as_planned();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_plain_as_planned() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_plain_now() RETURNS boolean
@@ -2035,6 +2242,13 @@ BEGIN
         AND CASE WHEN child.id IS NULL THEN f.confdeltype NOT IN ('a', 'r') OR NOT (f.confupdtype = 'r' OR refers.to_key)
                  ELSE NOT "switchbackfn_leave_requests".ties_to_record(f, child.key, parent.key) END))
     FROM own parent);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_plain_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".is_plain_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_port() RETURNS boolean
@@ -2132,6 +2346,33 @@ BEGIN
             AND (SELECT bool_and(epoch >= _readmit AND NOT alone) FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.journaled_after(_link integer, _place bigint, _size integer) RETURNS TABLE(key text[], place bigint)
+    LANGUAGE sql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+  SELECT "switchbackfn_leave_requests".parts_of(key), max(place) FROM (
+    SELECT unnest(keys::"switchbackfn_leave_requests".key[]) AS key, place FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place > _place
+      AND place <= (SELECT min(place) + _size FROM "switchbackmv_leave_requests".journal WHERE link = _link AND place > _place)) named
+  GROUP BY key
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.keep_added(_parcel switchbackfn_leave_requests.parcel, _items switchbackfn_leave_requests.item[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2140,6 +2381,7 @@ DECLARE
   _sent record;
   _row jsonb;
   _kept jsonb;
+  _dropped text[];
 BEGIN
   IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
     DELETE FROM "switchbackmv_leave_requests".added WHERE ctid = ANY (ARRAY(
@@ -2148,9 +2390,12 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
+  _dropped := ARRAY(SELECT pg_catalog.concat_ws(' ', 'new 0', attrelid, attnum) FROM "switchback_leave_requests".state, unnest(tables) relation,
+  LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
+ORDER BY attrelid, attnum);
   FOR _sent IN SELECT key, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
     _kept := '[]';
-    FOR _row IN SELECT jsonb_array_elements(_sent.rows) LOOP
+    FOR _row IN SELECT "switchbackfn_leave_requests".without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
         _kept := _kept || _row;
       ELSIF NOT "switchbackfn_leave_requests".put_added(_row, true) THEN
@@ -2160,6 +2405,17 @@ BEGIN
     END LOOP;
     INSERT INTO "switchbackmv_leave_requests".added SELECT (_sent.key).*, _sent.counter, "switchbackfn_leave_requests".amendment(), _kept WHERE _kept <> '[]';
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_added_of_copy(_link integer, _parcel switchbackfn_leave_requests.parcel, _held switchbackfn_leave_requests.item[], _versions switchbackfn_leave_requests.item[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".keep_added(_parcel, ARRAY(
+    SELECT ROW(key, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 0, false)::"switchbackfn_leave_requests".item
+    FROM "switchbackfn_leave_requests".additions_in(_parcel) a LEFT JOIN unnest(_versions) v USING (key), LATERAL (SELECT (a.key).*) k
+    WHERE key NOT IN (SELECT key FROM unnest(_held)) AND (0 * 1 + 0 / 1)::integer = _link));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.keep_as_misfits(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS void
@@ -2269,8 +2525,7 @@ CREATE FUNCTION switchbackfn_leave_requests.keys_in_default_partitions(_table re
     AS $$
 DECLARE
   _query text := (
-    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t', (SELECT string_agg(format('t.%I', part), ', ') FROM unnest(columns) part),
-                             '"switchbackfn_leave_requests"', partdefid::regclass), ' UNION ALL ')
+    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t', parts, '"switchbackfn_leave_requests"', partdefid::regclass), ' UNION ALL ')
     FROM "switchbackfn_leave_requests".record_keys, pg_partition_tree(_table) JOIN pg_partitioned_table ON partrelid = relid AND partdefid <> 0
     WHERE to_regclass(relation) = _table);
   _keys "switchbackfn_leave_requests".key[];
@@ -2358,6 +2613,31 @@ BEGIN
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.land_deposited(_link integer) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  LOOP
+    DELETE FROM "switchbackmv_leave_requests".deposits
+    WHERE link = _link AND part = (SELECT part FROM "switchbackmv_leave_requests".deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
+    RETURNING size, stamps, keys, epochs, counters, records, unfit, units, sequences, settled INTO _parcel;
+    IF NOT FOUND THEN
+      RETURN NULL;
+    END IF;
+    -- One from before an amendment cannot be read. Its entries are still in the outbox.
+    EXIT WHEN (_parcel.stamps::bigint[])[16 + 1] = "switchbackfn_leave_requests".amendment();
+  END LOOP;
+  _parcel.stamps := array_fill(NULL::bigint, ARRAY[16]) || "switchbackfn_leave_requests".amendment()::bigint;
+  _ignored := "switchbackfn_leave_requests".land(_link, _parcel);
+  _parcel.records := NULL;
+  _parcel.unfit := NULL;
+  RETURN _parcel;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.land_own(_link integer, _epoch bigint, _counter bigint, _key text, _written text, _amendment text, _sequences text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -2428,7 +2708,7 @@ DECLARE
   _items "switchbackfn_leave_requests".item[] := "switchbackfn_leave_requests".unpack(_parcel);
   _refusal "switchbackfn_leave_requests".refusal;
 BEGIN
-  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step < 0) END) THEN
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -1) END) THEN
     IF EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables()) THEN
       RETURN ROW('54000', format(
         'a trigger that stays in the old store must see each statement, and until contract one'
@@ -2482,16 +2762,20 @@ CREATE FUNCTION switchbackfn_leave_requests.lend_values(_parcel switchbackfn_lea
     AS $_$
 DECLARE
   _table record;
+  _column record;
   _undoing text := '';
 BEGIN
   FOR _table IN
     SELECT to_regclass(c.relation) AS relation, c.identity,
            jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
-    FROM "switchbackfn_leave_requests".additions_in(_parcel) a, jsonb_array_elements(a.rows) r, (
+    FROM "switchbackfn_leave_requests".additions_in(_parcel) a, "switchbackfn_leave_requests".without_dropped(a.rows, ARRAY(SELECT pg_catalog.concat_ws(' ', 'new 0', attrelid, attnum) FROM "switchback_leave_requests".state, unnest(tables) relation,
+  LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
+ORDER BY attrelid, attnum)) r, (
       SELECT DISTINCT relation, identity FROM "switchbackfn_leave_requests".added_columns,
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
-      WHERE attname = name AND (attnotnull AND NOT atthasdef AND attidentity = '' OR EXISTS (
+      JOIN pg_type ON pg_type.oid = atttypid
+      WHERE attname = name AND ((attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
         SELECT FROM pg_depend
         WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
           AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
@@ -2502,6 +2786,21 @@ BEGIN
     EXECUTE format('CREATE TRIGGER switchback_lent BEFORE INSERT OR UPDATE ON %s FOR EACH ROW', _table.relation)
       || format($call$ EXECUTE FUNCTION "switchbackfn_leave_requests".fill_added(%L, %L)$call$, _table.identity, _table.returned);
     _undoing := _undoing || format('DROP TRIGGER switchback_lent ON %s;', _table.relation);
+    -- A domain judges the null of a column that an insert leaves out before any trigger fires.
+    FOR _column IN
+      SELECT format('ALTER TABLE ONLY %s ALTER %I', _table.relation, attname) AS altering, min(v.value) AS value
+      FROM jsonb_each(_table.returned) r, jsonb_each_text(r.value) v
+      JOIN pg_attribute ON attrelid = _table.relation AND attname = v.key AND NOT atthasdef
+      JOIN pg_type ON pg_type.oid = atttypid AND typtype = 'd' AND typdefaultbin IS NULL
+      WHERE v.value IS NOT NULL GROUP BY attname
+    LOOP
+      BEGIN
+        EXECUTE format('%s SET DEFAULT %L', _column.altering, _column.value);
+        _undoing := _undoing || _column.altering || ' DROP DEFAULT;';
+      EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+        NULL; -- As in fill_added.
+      END;
+    END LOOP;
   END LOOP;
   RETURN _undoing;
 END $_$;
@@ -2765,6 +3064,16 @@ CREATE FUNCTION switchbackfn_leave_requests.load_old(_keys switchbackfn_leave_re
 #variable_conflict use_column
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
+  IF false AND cardinality(_keys) = 1 THEN
+    DECLARE
+      k "switchbackfn_leave_requests".key := _keys[1];
+    BEGIN
+      RETURN ARRAY(SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) WHERE true);
+    END;
+  END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
 SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) FROM unnest(_keys) k WHERE true);
@@ -2827,6 +3136,16 @@ BEGIN
   PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_link, _number)::integer);
   RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".unfinished(_link) u
     WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_partitioned_root(k switchbackfn_leave_requests.key) RETURNS boolean
+    LANGUAGE plpgsql
+    SET plan_cache_mode TO 'auto'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+  RETURN FOUND;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_roots(_keys switchbackfn_leave_requests.key[]) RETURNS void
@@ -3034,7 +3353,7 @@ BEGIN
 EXCEPTION WHEN check_violation THEN
   _keys := "switchbackfn_leave_requests".keys_in_default_partitions(_table);
   IF (cardinality(_keys) BETWEEN 1 AND 20000 AND "switchbackfn_leave_requests".may_replace()) IS NOT TRUE
-     OR EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_among(ARRAY['public.leave_requests']::text[]::regclass[]::oid[] || ARRAY(SELECT relid::oid FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]) t(whole), pg_partition_tree(whole)))) THEN
+     OR EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_among((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[] || ARRAY(SELECT relid::oid FROM unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) t(whole), pg_partition_tree(whole)))) THEN
     RAISE;
   END IF;
   _read := "switchbackfn_leave_requests".read_out(_keys);
@@ -3126,14 +3445,18 @@ UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) m;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.must_prepare() RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.must_prepare(_only_its_row boolean) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
+                     WHEN _only_its_row THEN NULL
                      WHEN "switchbackfn_leave_requests".has_written_own_tables() THEN 'also writes other tables' END;
 BEGIN
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".require_unaltered(_what IS NOT NULL AND "switchbackfn_leave_requests".has_written_own_tables());
+  END IF;
   IF _what IS NULL THEN
     RETURN false;
   END IF;
@@ -3345,18 +3668,21 @@ CREATE FUNCTION switchbackfn_leave_requests.note_step(_keys switchbackfn_leave_r
 DECLARE
   _so_far "switchbackfn_leave_requests".progress := nullif(current_setting('switchback.progress_1038803020', true), '')::"switchbackfn_leave_requests".progress;
   _own bigint := pg_current_xact_id()::text;
-  -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
-  _most bigint := CASE WHEN current_setting('switchback.writer_1038803020', true) = 'routed' THEN 16777216
-    WHEN true THEN 8388608 ELSE -1 END;
+  _is_batch boolean := current_setting('switchback.writer_1038803020', true) IS NOT DISTINCT FROM 'routed';
+  -- A batch is bounded by its reply.
+  _most bigint := CASE WHEN _is_batch THEN 16777216 ELSE 8388608 END;
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
     SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
     FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step > 0;
+    IF NOT (true OR _is_batch) THEN
+      INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
+    END IF;
   END IF;
   IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
     _so_far.step := _so_far.step + 1;
-    IF _so_far.bytes > _most AND _most >= 0 THEN
+    IF _so_far.bytes > _most THEN
       INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
@@ -3458,11 +3784,16 @@ CREATE FUNCTION switchbackfn_leave_requests.note_verified(_link integer, _range 
 DECLARE
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _id integer := _range;
+  _passed integer := _size;
 BEGIN
   PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
   PERFORM FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND id = _range FOR UPDATE;
-  UPDATE "switchbackmv_leave_requests".ranges SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto, verified_records = verified_records + _size
-  WHERE link = _link AND id = _range AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from
+  -- Only if the range is still where the chunk found it.
+  UPDATE "switchbackmv_leave_requests".ranges
+  SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto,
+      verified_records = verified_records + _passed 
+  WHERE link = _link AND id = _id AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from
     AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND round = _round AND readmit = _readmit);
   IF NOT FOUND THEN
     RETURN false;
@@ -3525,7 +3856,10 @@ CREATE FUNCTION switchbackfn_leave_requests.tell_port_of_index() RETURNS boolean
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".tell_port("switchbackix_leave_requests".ticket()::json);
+  -- In a move no write waits for an index.
+  IF to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
+    PERFORM "switchbackfn_leave_requests".tell_port("switchbackix_leave_requests".ticket()::json);
+  END IF;
   RETURN set_config('switchback.told_of_index_1038803020', 'on', true) IS NOT NULL;
 END $$;
 
@@ -3565,7 +3899,7 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.noticed_deletes() RETURNS numeric
     LANGUAGE sql
     AS $$
-  SELECT sum(("switchbackfn_leave_requests".counts_of(relation)).deleted) FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) relation
+  SELECT sum(("switchbackfn_leave_requests".counts_of(relation)).deleted) FROM unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]) relation
   WHERE relation IN (SELECT "switchbackfn_leave_requests".triggered_tables()) OR (SELECT shape FROM "switchback_leave_requests".state) <> "switchbackfn_leave_requests".shape()
 $$;
 
@@ -3579,6 +3913,21 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.old_is_ahead() RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT false$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.oldest_poster(_link integer) RETURNS xid8
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _setting text := concat('switchback.oldest_poster_1038803020', '_', _link);
+  _run text := (SELECT concat(' ', stamp, ' ', boot) FROM "switchbackmv_leave_requests".fences WHERE slice = _link * 16);
+  _kept text := current_setting(_setting, true);
+  _oldest xid8 := CASE WHEN _kept = split_part(_kept, ' ', 1) || _run THEN split_part(_kept, ' ', 1) ELSE '0' END;
+BEGIN
+  _oldest := least(pg_snapshot_xmin(pg_current_snapshot()), (
+    SELECT poster FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster LIMIT 1));
+  _kept := set_config(_setting, _oldest || _run, false);
+  RETURN _oldest;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.one_key_of(_parts text[]) RETURNS switchbackfn_leave_requests.key
     LANGUAGE plpgsql STABLE
@@ -3611,6 +3960,35 @@ BEGIN
   IF FOUND AND _occasion = 'CONTRACT' THEN
     PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.open_backlog(_link integer, OUT stamp bigint, OUT snapshot pg_snapshot) RETURNS record
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _backlog refcursor := 'switchback_backlog';
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
+  OPEN _backlog SCROLL FOR SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2;
+  SELECT "switchbackfn_leave_requests".stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
@@ -3764,6 +4142,41 @@ BEGIN
   RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.pack_last_writes(_link integer, _parts text[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
+  _parcel "switchbackfn_leave_requests".parcel := "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+BEGIN
+  SELECT array_agg(coalesce(v.epoch, h.epoch, 0) ORDER BY ordinality),
+         array_agg(coalesce(v.counter, h.counter, 0) ORDER BY ordinality) INTO _parcel.epochs, _parcel.counters
+  FROM unnest(_keys) WITH ORDINALITY k
+  LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+  LEFT JOIN "switchbackmv_leave_requests".horizons h ON h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer;
+  RETURN _parcel;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.pack_own(k switchbackfn_leave_requests.key, _record switchbackfn_leave_requests.record, _is_its_row boolean) RETURNS text[]
     LANGUAGE plpgsql
     SET lc_monetary TO 'C'
@@ -3875,6 +4288,42 @@ BEGIN
   END LOOP;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.part_of_backlog(_link integer, _after bigint, _limit integer) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _backlog refcursor := 'switchback_backlog';
+  _keys "switchbackfn_leave_requests".key[];
+  k "switchbackfn_leave_requests".key;
+BEGIN
+  MOVE ABSOLUTE _after FROM _backlog;
+  FOR _n IN 1 .. _limit LOOP
+    FETCH _backlog INTO k;
+    EXIT WHEN NOT FOUND;
+    _keys[_n] := k;
+  END LOOP;
+  RETURN CASE WHEN _keys IS NOT NULL
+              THEN "switchbackfn_leave_requests".pack(_link, _keys[:coalesce("switchbackfn_leave_requests".parcelful(_keys), _limit)], NULL) END;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.parts_of(k switchbackfn_leave_requests.key) RETURNS text[]
     LANGUAGE sql STABLE
     AS $$
@@ -3925,6 +4374,14 @@ BEGIN
   RETURN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('work_mem'), pg_catalog.current_setting('enable_seqscan'), pg_catalog.current_setting('enable_bitmapscan'), pg_catalog.current_setting('jit'), pg_catalog.current_setting('max_parallel_workers_per_gather'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')];
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.place_of_mark(_link integer, _readmit bigint, _in_old bigint, _in_new bigint, _amendment integer) RETURNS bigint
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT place FROM "switchbackmv_leave_requests".marks, LATERAL (SELECT CASE WHEN false THEN _in_old ELSE _in_new END) own(place)
+  WHERE link = _link AND readmit = _readmit AND in_old >= _in_old AND in_new >= _in_new AND whole_after <= place
+    AND _amendment = "switchbackfn_leave_requests".amendment()
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.populate(_base anyelement, _fields jsonb) RETURNS anyelement
     LANGUAGE sql
     AS $$
@@ -3972,20 +4429,23 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.posted_by(_link integer, _xids bigint[]) RETURNS switchbackfn_leave_requests.key[]
-    LANGUAGE plpgsql STABLE
-    AS $$
+CREATE FUNCTION switchbackfn_leave_requests.prepared(_link integer) RETURNS TABLE(gid text, owner name, holder integer, run bigint, xid bigint, millis bigint)
+    LANGUAGE plpgsql
+    AS $_$
 BEGIN
-  RETURN ARRAY(
-    SELECT DISTINCT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key FROM unnest(_xids) x(id),
-      LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
-    WHERE k.link = _link);
-END $$;
+  RETURN QUERY
+    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', -3)::integer, split_part(p.gid, ':', -2)::bigint,
+           split_part(p.gid, ':', -1)::bigint, (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint
+    FROM pg_prepared_xact() p
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}$'
+      AND starts_with(p.gid, concat('switchback:leave_requests:', _link, ':'));
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
     LANGUAGE sql STABLE
     AS $$
-  SELECT concat('switchback:leave_requests:', _link, ':', _run, ':', _xid)
+  SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid)
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.put(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text DEFAULT 'never'::text, _steps switchbackfn_leave_requests.step[] DEFAULT NULL::switchbackfn_leave_requests.step[]) RETURNS void
@@ -4000,6 +4460,10 @@ DECLARE
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
   _ignored := set_config('switchback.keys_being_put_1038803020', _keys::text, true);
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -2) END) THEN
+    _ignored := "switchbackfn_leave_requests".store_mapped_steps(_steps);
+    _steps := NULL;
+  END IF;
   FOR _step IN SELECT array_agg(key) AS keys, array_agg("switchbackfn_leave_requests".record_of(record)) AS records,
     bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
@@ -4022,7 +4486,9 @@ CREATE FUNCTION switchbackfn_leave_requests.put_added(_row jsonb, _overwrites bo
     LANGUAGE plpgsql
     AS $_$
 DECLARE
-  _table regclass := (SELECT to_regclass(relation) FROM "switchbackfn_leave_requests".record_keys WHERE relation = _row ->> 'relation');
+  _table regclass := (SELECT to_regclass(relation) FROM "switchbackfn_leave_requests".record_keys WHERE relation = _row ->> 'relation'
+                        -- Nothing tells which of several equal rows had a value, so those are only saved.
+                        AND relation <> ALL (ARRAY[]::text[]));
   _known boolean;
   _assignments text;
   _same_row text;
@@ -4252,6 +4718,8 @@ DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name) FROM unnest(ARRAY['public.leave_requests']::text[]) name WHERE to_regclass(name) IS NOT NULL);
   _tables oid[] := ARRAY(WITH RECURSIVE tree(id) AS (
     SELECT unnest(_top) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND c.relispartition) TABLE tree);
+  _standing oid[] := ARRAY(SELECT id FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s);
+  _views oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (_standing) AND relkind IN ('v', 'm'));
 BEGIN
   WITH reached AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".reach(_tables) WHERE class <> 'pg_class'::regclass OR id <> ALL (_tables) OR purpose NOT IN ('definition', 'record')),
   t AS MATERIALIZED (
@@ -4262,9 +4730,10 @@ BEGIN
     FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND attnum > 0 AND NOT attisdropped WHERE t.oid = ANY (_top)),
   -- What stands alone. 'version' moves with any change that could make it give other values.
   used AS MATERIALIZED (
-    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)) u,
+    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)
+      UNION SELECT class, id FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s) u,
     pg_identify_object(u.class, u.id, 0) o,
-    LATERAL (-- Of the object (u.class, u.id), which stands alone: its keyword, owner, rights, definition, statement and version.
+    LATERAL (SELECT * FROM (-- Of the object (u.class, u.id), which stands alone: its keyword, owner, rights, definition, statement and version.
 SELECT 'ROUTINE', p.proowner, coalesce(p.proacl, acldefault('f', p.proowner)), whole.text, whole.text || ';', p.xmin::text
 FROM pg_proc p, LATERAL (SELECT CASE WHEN p.prokind <> 'a' THEN pg_get_functiondef(p.oid) END) whole(text) WHERE (p.tableoid, p.oid) = (u.class, u.id)
 UNION ALL
@@ -4318,7 +4787,12 @@ SELECT 'COLLATION', c.collowner, NULL, 'is there', NULL, concat_ws(' ', c.oid, p
 UNION ALL
 SELECT NULL, NULL, NULL, NULL, NULL, extversion FROM pg_extension e WHERE (e.tableoid, e.oid) = (u.class, u.id)
 UNION ALL
-SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) x(keyword, owner, acl, definition, make, version)
+SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) y WHERE u.id <> ALL (_views)
+             UNION ALL -- As the objects of fact_kinds.sql.
+SELECT 'TABLE', c.relowner, c.relacl, v.definition,
+       CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
+WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)) x(keyword, owner, acl, definition, make, version)
     WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
   owned(class, id, holder, root, keyword, owner, acl) AS (
@@ -4334,6 +4808,7 @@ SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indi
        || regexp_replace(substring(pg_get_indexdef(c.oid) FROM ' USING .*'), ' WITH \(\w+=[^()]*\)', ''), NULL,
        format('DROP INDEX IF EXISTS %s;', c.oid::regclass)
 FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_'
 WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = c.oid AND contype <> 'f')
 UNION ALL
 SELECT g.tableoid, g.oid, t.holder, t.root, part.*
@@ -4412,7 +4887,8 @@ FROM t, LATERAL (
   WHERE t.relreplident <> 'd') s(kind, name, value, reset)
 UNION ALL
 SELECT t.holder, t.root, 'option of', c.relname || ': ' || s.name, s.value, altering || s.value || ';', altering || s.reset || ';'
-FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition,
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_',
      format('ALTER INDEX IF EXISTS %s ', c.oid::regclass) altering, LATERAL (
   SELECT option_name, format('SET (%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(c.reloptions)
   UNION ALL
@@ -4433,7 +4909,13 @@ WHERE s.value IS NOT NULL
 UNION ALL
 SELECT u.holder, NULL, 'cache', '', seqcache::text, format('ALTER SEQUENCE %s CACHE %s;', u.holder, seqcache), NULL
 FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.id) s(holder, root, kind, name, definition, make, unmake)
-    UNION ALL SELECT holder, kind, '', definition, make, NULL, NULL, NULL, NULL, NULL FROM used WHERE definition IS NOT NULL
+    UNION ALL
+    SELECT holder, kind, '', coalesce(definition, 'is there'), make,
+           CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
+                THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
+    FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL
+    SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE false
     UNION ALL
     SELECT DISTINCT u.holder, u.kind, '', NULL, NULL, NULL, u.version, r.purpose, NULL, NULL::integer
     FROM used u JOIN reached r USING (class, id) WHERE r.purpose <> 'definition' AND u.version IS NOT NULL
@@ -4495,7 +4977,7 @@ substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
 FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
 WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace('"switchbackix_leave_requests"')) AND p.proname ~ 'documents_\d+') d(purpose, body), "switchbackfn_leave_requests".unsteadiness(body) why WHERE why IS NOT NULL) s(holder, why, purpose))
   SELECT ARRAY(SELECT f::"switchbackfn_leave_requests".fact FROM found f),
-         ARRAY(SELECT unnest(_tables) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
+         ARRAY(SELECT unnest(_tables || _standing) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
                UNION SELECT reltoastrelid FROM t WHERE reltoastrelid <> 0
                UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_tables)
                UNION SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT id FROM reached)) AND typrelid <> 0),
@@ -4849,7 +5331,13 @@ CREATE FUNCTION switchbackfn_leave_requests.require_current(_gaps bigint) RETURN
     AS $$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    IF false THEN
+      PERFORM "switchbackfn_leave_requests".require_no_large_object();
+    END IF;
     PERFORM "switchbackfn_leave_requests".require_none_missed(link, _gaps) FROM "switchbackfn_leave_requests".valid_fences WHERE bucket = 0 AND NOT alone;
+    IF false AND FOUND THEN
+      PERFORM "switchbackfn_leave_requests".require_unaltered("switchbackfn_leave_requests".has_written_own_tables());
+    END IF;
   END IF;
 END $$;
 
@@ -4913,7 +5401,9 @@ CREATE FUNCTION switchbackfn_leave_requests.require_no_hidden_rows(_names text[]
     LANGUAGE plpgsql
     AS $_$
 DECLARE
-  _table regclass := (SELECT m.oid FROM unnest(_names) name JOIN pg_class m ON m.oid = to_regclass(name) WHERE -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
+  _table regclass := (
+    SELECT m.oid FROM unnest(_names) name, LATERAL (SELECT * FROM pg_class WHERE oid = to_regclass(name) OFFSET 0) m
+    WHERE -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
 row_security_active(m.oid) AND NOT (
   SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
   FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
@@ -4925,6 +5415,29 @@ BEGIN
       _table, current_user);
   END IF;
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_large_object() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_largeobject_metadata WHERE age(xmin) <= 0)
+     AND EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE NOT alone) THEN
+    RAISE feature_not_supported USING HINT = 'Store it in a bytea column.',
+      MESSAGE = 'switchback: until contract no large object can be made, since the old store would not get it';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET plan_cache_mode TO 'force_generic_plan'
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".has_orphan(_link) THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
+      HINT = 'Retry the transaction.';
+  END IF;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.require_no_rewrite(_names text[]) RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
@@ -5033,6 +5546,23 @@ BEGIN
     END IF;
   END LOOP;
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_unaltered(_wrote_others boolean) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT _wrote_others AND current_setting('track_counts')::boolean AND NOT EXISTS (
+    SELECT FROM unnest('{pg_class, pg_attribute, pg_depend, pg_constraint, pg_type, pg_enum, pg_proc, pg_trigger}'::regclass[]) id
+    WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)
+  THEN
+    RETURN;
+  END IF;
+  IF (CASE WHEN "switchbackfn_leave_requests".facts_are_known() THEN "switchbackfn_leave_requests".shape() <> '' ELSE EXISTS (SELECT FROM "switchbackfn_leave_requests".redefined) END) THEN
+    RAISE feature_not_supported USING
+      MESSAGE = 'switchback: from cutover until contract a group''s schema may not change, since a rollback would lose that',
+      HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.';
+  END IF;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.require_unreferred(_name text, _table text, _same_row text, _own text[], _gone anyarray, _changed anyarray) RETURNS void
     LANGUAGE plpgsql
@@ -5426,7 +5956,8 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".require_current(_gaps);
     RETURN;
   END IF;
-  _prepares := "switchbackfn_leave_requests".must_prepare();
+  _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
+  _prepares := "switchbackfn_leave_requests".must_prepare(_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't');
   _packed := "switchbackfn_leave_requests".pack(seal.link, _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
@@ -5638,20 +6169,29 @@ BEGIN
     FROM unnest(ARRAY['public.leave_requests']::text[]) listed JOIN pg_attribute ON attrelid = to_regclass(listed) AND attnum > 0 AND NOT attisdropped JOIN pg_type t ON t.oid = atttypid;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.stamp_of(_link integer) RETURNS bigint
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT max(stamp) FROM "switchbackmv_leave_requests".fences WHERE link = _link
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.standing_for_port() RETURNS jsonb
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _gaps bigint := 0;
+  _pass_digest text;
 BEGIN
   IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
   IF NOT false THEN
     _gaps := "switchbackfn_leave_requests".gaps((SELECT min(link) FROM "switchbackmv_leave_requests".links));
+    _pass_digest := (SELECT encode(sha256(convert_to(pass, 'UTF8')), 'hex') FROM "switchbackmv_leave_requests".pass);
   END IF;
   RETURN (
-    SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', false, 'gaps', _gaps, 'links', jsonb_agg(l))
+    SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', false, 'gaps', _gaps,
+                              'pass_digest', _pass_digest, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".valid_fences GROUP BY link) l);
 END $$;
@@ -5695,6 +6235,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
 BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
@@ -5732,8 +6273,10 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -5795,7 +6338,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -5803,17 +6347,24 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                         ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
@@ -5851,6 +6402,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
@@ -5865,6 +6417,8 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
 FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed0 := array_append(_changed0, _difference._row);
       _columns0 := array_append(_columns0, _difference._columns);
@@ -5892,8 +6446,10 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -5955,7 +6511,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -5963,17 +6520,24 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                         ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
@@ -6049,6 +6613,58 @@ BEGIN
           FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit) LIMIT 1);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.store_last_writes(_link integer, _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  RETURN "switchbackfn_leave_requests".store_newer(_link, _parcel) IS NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_mapped_steps(_steps switchbackfn_leave_requests.step[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _step record;
+  _context text;
+  _ignored text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables()) THEN
+    RETURN;
+  END IF;
+  FOR _step IN SELECT array_agg(key) AS keys, array_agg(record) AS records, bool_or(rekeyed) AS rekeyed
+               FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
+    BEGIN
+      _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE 'rows' END, true);
+      PERFORM "switchbackfn_leave_requests".store_watched(_step.keys, ARRAY(SELECT "switchbackfn_leave_requests".record_of(unnest(_step.records))), false, 'never');
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+      IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.store_newer(_link integer, _parcel switchbackfn_leave_requests.parcel, OUT _doubt text) RETURNS text
     LANGUAGE plpgsql
     AS $$
@@ -6110,6 +6726,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
 BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
@@ -6139,8 +6756,10 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -6206,7 +6825,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -6214,17 +6834,24 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                         ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
         -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
@@ -6269,6 +6896,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_leave_requests".row_0[]; _changed0 "switchbackfn_leave_requests".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_leave_requests".row_0[];
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
@@ -6283,6 +6911,8 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
 FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed0 := array_append(_changed0, _difference._row);
       _columns0 := array_append(_columns0, _difference._columns);
@@ -6302,8 +6932,10 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -6369,7 +7001,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -6377,17 +7010,24 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = r."reason", "status" = r."status", "note" = r."note", "revision" = r."revision"
+        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                         ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
         -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
@@ -6437,7 +7077,10 @@ BEGIN
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = _given."reason", "status" = _given."status", "note" = _given."note", "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
+    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = _given."reason" THEN t."reason" ELSE _given."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = _given."status" THEN t."status" ELSE _given."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
     RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
@@ -6445,7 +7088,7 @@ BEGIN
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END));
   END IF;
   IF _stored IS NOT TRUE THEN
-    IF NOT false AND "switchbackfn_leave_requests".ties() <> '{}' THEN
+    IF NOT false AND "switchbackfn_leave_requests".ties(ARRAY['public.leave_requests']::text[]::regclass[]) <> '{}' THEN
       RAISE feature_not_supported;
     END IF;
     SET CONSTRAINTS ALL DEFERRED;
@@ -6470,14 +7113,15 @@ CREATE FUNCTION switchbackfn_leave_requests.store_watched(_keys switchbackfn_lea
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _before "switchbackfn_leave_requests".tie[] := "switchbackfn_leave_requests".ties();
+  _tables regclass[] := ARRAY['public.leave_requests']::text[]::regclass[];
+  _before "switchbackfn_leave_requests".tie[] := "switchbackfn_leave_requests".ties(_tables);
   _tie text;
 BEGIN
   IF _replace THEN
     PERFORM "switchbackfn_leave_requests".store_exactly(_keys, '{}');
   END IF;
   PERFORM "switchbackfn_leave_requests".store_exactly(_keys, _records);
-  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before)
+  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
   WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
   IF FOUND THEN
     RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
@@ -6593,8 +7237,9 @@ CREATE FUNCTION switchbackfn_leave_requests.survey(OUT records bigint, OUT bound
     SET lc_monetary TO 'C'
     AS $$
 BEGIN
-  SELECT s._records / 1, to_json(ARRAY(SELECT to_json("switchbackfn_leave_requests".parts_of(bound)) FROM (SELECT unnest(s._bounds) AS bound) b))
-  INTO records, bounds FROM "switchbackfn_leave_requests".cut_keys() s;
+  SELECT s.estimate / 1, s.cuts INTO records, bounds FROM (SELECT c._records AS estimate,
+       to_json(ARRAY(SELECT to_json("switchbackfn_leave_requests".parts_of(bound)) FROM (SELECT unnest(c._bounds) AS bound) b)) AS cuts
+FROM "switchbackfn_leave_requests".cut_keys() c) s;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.table_with_keyless_rows() RETURNS text
@@ -6627,13 +7272,15 @@ CREATE FUNCTION switchbackfn_leave_requests.tags_stand() RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
+  -- Asked apart, because the view's plan is dear to make and to start, even where none of it runs.
+  IF NOT EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE kind = 'owed' OR id <> 0) THEN
+    RETURN true;
+  END IF;
   RETURN CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE kind = 'owed') THEN false
-              WHEN EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE id <> 0)
-                THEN NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_forms WHERE changes_records)
-              ELSE true END;
+              ELSE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_forms WHERE changes_records) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer, OUT held integer[]) RETURNS record
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -6663,13 +7310,22 @@ DECLARE
   _awaited "switchbackfn_leave_requests".key[];
   _places integer[];
   _whole record;
+  _oldest xid8;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM "switchbackfn_leave_requests".valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
     PERFORM "switchbackfn_leave_requests".require_valid(_link);
   END IF;
   SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM "switchbackmv_leave_requests".links l WHERE link = _link;
-  _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM (SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2 LIMIT _limit) k);
+  _oldest := "switchbackfn_leave_requests".oldest_poster(_link);
+  _keys := ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = _link AND poster >= _oldest
+                 ORDER BY poster LIMIT _limit);
+  IF cardinality(_keys) = _limit THEN
+    _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM (
+      SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2 LIMIT _limit) k);
+  ELSIF cardinality(_keys) > 1 THEN
+    _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
+  END IF;
   more := cardinality(_keys) = _limit;
   IF cardinality(_keys) > 1 THEN
     _fitting := coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
@@ -6681,7 +7337,10 @@ BEGIN
     FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
     _fitting := coalesce("switchbackfn_leave_requests".parcelful(_awaited), cardinality(_awaited), 0);
-    _whole := "switchbackfn_leave_requests".whole_transactions(_link, _awaited[:_fitting] || _keys);
+    _whole := "switchbackfn_leave_requests".whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting);
+    held := CASE WHEN _whole._bulk
+                 THEN ARRAY(SELECT k.ordinality - 1 FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
+                            WHERE ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key = ANY (_whole._held)) END;
     covered := _places[least(_fitting, _whole._taken) + 1] - 1;
     _keys := _whole._keys;
   END IF;
@@ -6725,6 +7384,30 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.take_effect() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM "switchback_leave_requests".columns) THEN
+    -- The migration begins. By the views, since the earlier functions' text now names the new ones.
+    IF to_regclass('"switchbackold_leave_requests"' || '.altered_forms') IS NOT NULL THEN
+      INSERT INTO "switchback_leave_requests".overhauls SELECT WHERE EXISTS (SELECT FROM "switchbackold_leave_requests".altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM "switchbackold_leave_requests".altered_forms WHERE changes_records)
+  OR EXISTS (SELECT FROM "switchback_leave_requests".forms WHERE kind = 'owed') OR EXISTS (SELECT FROM "switchback_leave_requests".overhauls);
+    END IF;
+    PERFORM "switchbackfn_leave_requests".raise_least_epoch(2);
+    DELETE FROM "switchback_leave_requests".columns;
+    DELETE FROM "switchback_leave_requests".forms;
+  END IF;
+  UPDATE "switchback_leave_requests".least_epoch SET epoch = 0 WHERE epoch < 0;
+  IF FOUND THEN
+    DELETE FROM "switchback_leave_requests".forms;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".note_forms();
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".note_record(ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[], ARRAY['bigint', 'bigint', 'date', 'integer', 'text', 'text', 'text', 'integer']::text[]);
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.take_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -6765,7 +7448,7 @@ BEGIN
   _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, _xid));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take_up_added(_from text[], _size integer) RETURNS text[]
+CREATE FUNCTION switchbackfn_leave_requests.take_up_added(_from text[], _size integer, _dropped text[]) RETURNS text[]
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -6805,7 +7488,8 @@ UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1
     k := ROW(_kept."k1", _kept."k2");
     CONTINUE WHEN _kept.amendment <> "switchbackfn_leave_requests".amendment() OR NOT "switchbackfn_leave_requests".is_served(k);
     SELECT counter = _kept.counter INTO _unwritten FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR NO KEY UPDATE;
-    IF (SELECT bool_and("switchbackfn_leave_requests".put_added(r, _unwritten IS TRUE)) FROM jsonb_array_elements(_kept.rows) r) THEN
+    IF (SELECT bool_and("switchbackfn_leave_requests".put_added(r, coalesce(_unwritten, _kept.counter = 0)))
+        FROM "switchbackfn_leave_requests".without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
       DELETE FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2;
     END IF;
   END LOOP;
@@ -6849,27 +7533,42 @@ CREATE FUNCTION switchbackfn_leave_requests.this_statement(_batches refcursor) R
     AS $$
 BEGIN
   RETURN CASE WHEN current_setting('track_counts')::boolean
-    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) t(relation), "switchbackfn_leave_requests".counts_of(t.relation) c)
+    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]) t(relation), "switchbackfn_leave_requests".counts_of(t.relation) c)
     ELSE _batches::text END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _xid bigint) RETURNS bigint[]
+CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _key switchbackfn_leave_requests.key, _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
+DECLARE
+  _fresh "switchbackfn_leave_requests".key[] := ARRAY[_key];
+  _further bigint[];
+  _entries integer := 0;
 BEGIN
-  RETURN ARRAY(
-    WITH RECURSIVE tied(id) AS (
-      SELECT _xid
-      UNION
-      SELECT other.xid FROM tied, LATERAL (
-        SELECT DISTINCT e.xid FROM unnest("switchbackfn_leave_requests".posted_by(_link, ARRAY[tied.id])) k,
-          LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) e
-        WHERE e.xid NOT IN (0, tied.id) OFFSET 0) other
-      WHERE NOT "switchbackfn_leave_requests".is_bulk(other.xid))
-    SELECT id FROM tied LIMIT 100);
+  _xids := '{}';
+  _keys := _fresh;
+  WHILE _fresh <> '{}' LOOP
+    _further := ARRAY(
+      SELECT e.xid FROM unnest(_fresh) k, LATERAL (-- The transactions that have an entry for the record k, and are in no deposit.
+SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
+  AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT 2000 + 1) e EXCEPT SELECT unnest(_xids));
+    _xids := _xids || _further;
+    _fresh := ARRAY(
+      SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key FROM unnest(_further) x(id),
+        LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
+      WHERE k.link = _link LIMIT 2000 + 1);
+    _entries := _entries + cardinality(_fresh);
+    EXIT WHEN _entries > 2000;
+    _fresh := ARRAY(SELECT unnest(_fresh) EXCEPT SELECT unnest(_keys));
+    _keys := _keys || _fresh;
+  END LOOP;
+  IF (CASE WHEN _entries > 2000 THEN true WHEN cardinality(_keys) > 1
+           THEN "switchbackfn_leave_requests".fitting(trim_array(_keys, 1), 2 * 2097152) IS NOT NULL END) THEN
+    _keys := NULL;
+  END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.ties() RETURNS switchbackfn_leave_requests.tie[]
+CREATE FUNCTION switchbackfn_leave_requests.ties(_tables regclass[]) RETURNS switchbackfn_leave_requests.tie[]
     LANGUAGE plpgsql
     AS $$
 BEGIN
@@ -6879,8 +7578,8 @@ BEGIN
                "switchbackfn_leave_requests".counts_of(k.confrelid), "switchbackfn_leave_requests".counts_of(k.conrelid))::"switchbackfn_leave_requests".tie
     FROM pg_constraint k
     WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = ANY (
-            ARRAY['public.leave_requests']::text[]::regclass[]::oid[] || ARRAY(SELECT relid::oid FROM unnest(ARRAY['public.leave_requests']::text[]::regclass[]) t(whole), pg_partition_tree(whole)))))
-      AND k.contype = 'f' AND k.conparentid = 0 AND coalesce(pg_partition_root(k.conrelid), k.conrelid) <> ALL (ARRAY['public.leave_requests']::text[]::regclass[]));
+            _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole)))))
+      AND k.contype = 'f' AND k.conparentid = 0 AND coalesce(pg_partition_root(k.conrelid), k.conrelid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.ties_to_record(_key pg_constraint, _child_key text[], _parent_key text[]) RETURNS boolean
@@ -6899,7 +7598,7 @@ $$;
 CREATE FUNCTION switchbackfn_leave_requests.triggered_tables() RETURNS SETOF oid
     LANGUAGE sql STABLE
     AS $$
-  SELECT * FROM "switchbackfn_leave_requests".triggered_among(ARRAY['public.leave_requests']::text[]::regclass[]::oid[]) WHERE false
+  SELECT * FROM "switchbackfn_leave_requests".triggered_among((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]) WHERE false
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.trim_decisions(_link integer, _marked bigint) RETURNS void
@@ -6997,7 +7696,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfinished(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
     LANGUAGE plpgsql
-    AS $_$
+    AS $$
 DECLARE
   _run bigint;
   _reconciling boolean;
@@ -7009,11 +7708,7 @@ BEGIN
     _xids := ARRAY(SELECT "switchbackfn_leave_requests".in_slot(_link, n) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n);
   END IF;
   RETURN QUERY
-    WITH prepared AS (
-      SELECT split_part(gid, ':', -2)::bigint AS run, split_part(gid, ':', -1)::bigint AS xid,
-             (extract(epoch FROM clock_timestamp() - prepared) * 1000)::bigint AS millis
-      FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^[^:]*:[^:]*(:\d{1,18}){3}$'
-        AND starts_with(gid, concat('switchback:leave_requests:', _link, ':'))),
+    WITH prepared AS (SELECT * FROM "switchbackfn_leave_requests".prepared(_link)),
     slotted AS MATERIALIZED (
       SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
       WHERE s.xid <> 0)
@@ -7022,7 +7717,7 @@ BEGIN
     SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
       AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
-END $_$;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfit_keys(_parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.key[]
     LANGUAGE sql STABLE
@@ -7264,8 +7959,11 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020);
   PERFORM "switchbackfn_leave_requests".unpack("switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".clear(_link, NULL, '{}', '{}', '{}');
   PERFORM "switchbackfn_leave_requests".store_newer(_link, "switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".put('{}', '{}', false), "switchbackfn_leave_requests".set_versions('{}');
-  PERFORM "switchbackfn_leave_requests".take(_link, 1, '{}'), "switchbackfn_leave_requests".clear_own(_link, '{}', '{}', '{}');
-  PERFORM "switchbackfn_leave_requests".land_own(_link, -1, 0, NULL, NULL, "switchbackfn_leave_requests".amendment()::text, NULL);
+  PERFORM "switchbackfn_leave_requests".take(_link, 1, '{}');
+  IF true THEN
+    PERFORM "switchbackfn_leave_requests".clear_own(_link, '{}', '{}', '{}');
+    PERFORM "switchbackfn_leave_requests".land_own(_link, -1, 0, NULL, NULL, "switchbackfn_leave_requests".amendment()::text, NULL);
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.warm_traffic(_link integer) RETURNS void
@@ -7296,18 +7994,20 @@ DECLARE
   _records "switchbackfn_leave_requests".record[] := "switchbackfn_leave_requests".load_old(_keys);
   _parts text[] := "switchbackfn_leave_requests".parts_of(_keys[1]);
 BEGIN
-  IF (_records[1])."employee_id" IS NOT NULL THEN
+  IF true AND (_records[1])."employee_id" IS NOT NULL THEN
     PERFORM "switchbackfn_leave_requests".read(_parts, '{-1}');
     PERFORM "switchbackfn_leave_requests".write('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', false, 100);
     PERFORM "switchbackfn_leave_requests".requested(_keys[1], _records[1], '{}'), "switchbackfn_leave_requests".require_kept(_keys, _records, _records);
   END IF;
-  PERFORM "switchbackfn_leave_requests".store_old('{}', '{}'), "switchbackfn_leave_requests".post('{}', false);
+  IF true THEN
+    PERFORM "switchbackfn_leave_requests".store_old('{}', '{}'), "switchbackfn_leave_requests".post('{}', false);
+  END IF;
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT false THEN
     PERFORM "switchbackfn_leave_requests".is_verified(_link), "switchbackfn_leave_requests".holds_every_record(_link), "switchbackfn_leave_requests".has_written_own_tables();
   END IF;
   -- Last, because these bring their own lock_timeout.
-  IF (_records[1])."employee_id" IS NOT NULL THEN
+  IF true AND (_records[1])."employee_id" IS NOT NULL THEN
     PERFORM "switchbackfn_leave_requests".read_one(_parts, -1, 0), "switchbackfn_leave_requests".write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
   END IF;
 END $$;
@@ -7321,46 +8021,51 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
   RAISE WARNING USING ERRCODE = 'SB202', MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], _awaited integer, OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer, OUT _held switchbackfn_leave_requests.key[], OUT _bulk boolean) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
 DECLARE
-  _entry record;
-  _done bigint[] := '{}';
-  _tied bigint[];
-  _unit "switchbackfn_leave_requests".key[];
+  _deposited pg_snapshot := "switchbackfn_leave_requests".deposited(_link);
+  _untied boolean := EXISTS (SELECT FROM "switchbackfn_leave_requests".backlogs WHERE link = _link AND untied);
+  _sent bigint[] := '{}';
+  _large bigint[] := '{}';
+  _xid bigint;
+  _tied record;
   _bytes bigint := 0;
+  k "switchbackfn_leave_requests".key;
 BEGIN
-  _keys := '{}';
-  _taken := cardinality(_wanted);
-  FOR _entry IN
-    SELECT min(k.ordinality) AS place, e.xid FROM unnest(_wanted) WITH ORDINALITY k,
-      LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) e
-    WHERE e.xid <> 0 GROUP BY e.xid ORDER BY 1, 2
-  LOOP
-    CONTINUE WHEN _entry.xid = ANY (_done);
-    IF _bytes > 2097152 OR cardinality(_keys) >= 1000 THEN
-      -- The first record goes in any case, or one that very many have written would never go.
-      _taken := greatest(_entry.place - 1, 1);
-      EXIT;
+  SELECT '{}', 0, '{}', false INTO _keys, _taken, _held, _bulk;
+  FOREACH k IN ARRAY _wanted LOOP
+    IF _taken >= _awaited AND _deposited IS NOT NULL THEN
+      _bulk := _bulk OR EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
+                                  AND pg_visible_in_snapshot(xid::text::xid8, _deposited));
     END IF;
-    _tied := ARRAY[_entry.xid];
-    _unit := CASE WHEN NOT "switchbackfn_leave_requests".is_bulk(_entry.xid) THEN "switchbackfn_leave_requests".posted_by(_link, _tied) END;
-    IF (CASE WHEN _unit IS NOT NULL THEN "switchbackfn_leave_requests".is_portable(_unit) END) THEN
-      _tied := "switchbackfn_leave_requests".tied_to(_link, _entry.xid);
-      IF cardinality(_tied) > 1 THEN
-        IF "switchbackfn_leave_requests".is_portable("switchbackfn_leave_requests".posted_by(_link, _tied)) THEN
-          _unit := "switchbackfn_leave_requests".posted_by(_link, _tied);
-        ELSE
-          _tied := ARRAY[_entry.xid];
-        END IF;
+    EXIT WHEN _bulk AND _taken >= _awaited;
+    -- Its writers are tied to each other, so one stands for all.
+    _xid := (SELECT xid FROM (-- The transactions that have an entry for the record k, and are in no deposit.
+SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
+  AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT 2000 + 1) e LIMIT 1);
+    IF _untied OR _xid = ANY (_large) THEN
+      _held := _held || k;
+    ELSIF _xid IS NULL THEN
+      _keys := _keys || k;
+    ELSIF _xid <> ALL (_sent) THEN
+      EXIT WHEN _bytes > 2097152 OR cardinality(_keys) >= 1000;
+      _tied := "switchbackfn_leave_requests".tied_to(_link, k, _deposited);
+      IF _tied._keys IS NULL THEN
+        _large := _large || _tied._xids;
+        _held := _held || k;
+      ELSE
+        _sent := _sent || _tied._xids;
+        _keys := _keys || _tied._keys;
+        _bytes := _bytes + CASE WHEN cardinality(_tied._keys) > 1 THEN "switchbackfn_leave_requests".bytes_of(_tied._keys, 2097152)
+                                ELSE 0 END;
       END IF;
-      _keys := _keys || _unit;
-      _bytes := _bytes + "switchbackfn_leave_requests".bytes_of(_unit, 2097152);
     END IF;
-    _done := _done || _tied;
+    _bulk := _held <> '{}';
+    _taken := _taken + 1;
   END LOOP;
-  _keys := ARRAY(SELECT unnest(_wanted[:_taken]) UNION SELECT unnest(_keys));
+  _keys := ARRAY(SELECT DISTINCT unnest(_keys));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.with_added(_link integer, _keys switchbackfn_leave_requests.key[], _unfit text) RETURNS text
@@ -7370,14 +8075,14 @@ CREATE FUNCTION switchbackfn_leave_requests.with_added(_link integer, _keys swit
 DECLARE
   _added "switchbackfn_leave_requests".addition[];
 BEGIN
-  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) OR EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns) THEN
+  IF "switchbackfn_leave_requests".has_additions(_keys) THEN
     _added := ARRAY(
       SELECT ROW(key, jsonb_agg(rows))::"switchbackfn_leave_requests".addition FROM (
         SELECT * FROM "switchbackfn_leave_requests".added_rows(_keys)
         UNION ALL
         SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, jsonb_array_elements(a.rows) || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) a
-        WHERE a.counter = (SELECT counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+        WHERE a.counter = coalesce((SELECT counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2), 0)
            OR a.amendment = "switchbackfn_leave_requests".amendment() AND (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)) found
       GROUP BY key);
   END IF;
@@ -7418,6 +8123,14 @@ CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RET
 BEGIN
   RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb
+    LANGUAGE sql IMMUTABLE
+    AS $$
+  SELECT jsonb_set(r, '{values}', staying) FROM jsonb_array_elements(_rows) r, LATERAL (
+    SELECT (r -> 'values') - ARRAY(SELECT key FROM jsonb_each_text(r -> 'origins') WHERE value = ANY (_dropped))
+  ) v(staying) WHERE staying <> '{}'
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
     LANGUAGE plpgsql IMMUTABLE ROWS 20
@@ -7506,8 +8219,12 @@ BEGIN
           AS o(k1, k2, kind, epoch, body, if_match, if_none_match, n)) k;
 
   -- In the order of their keys, so that two calls do not deadlock.
-  PERFORM count(*) FROM unnest(_asked) k,
-    LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".lock_partitioned_root(ROW(k."k1", k."k2")) FROM unnest(_asked) k WHERE NOT k.stale;
+  ELSE
+    PERFORM count(*) FROM unnest(_asked) k,
+      LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+  END IF;
 
   FOR _operations IN SELECT array_agg(o ORDER BY k1, k2) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
     SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::"switchbackfn_leave_requests".result) FILTER (WHERE NOT applies),
@@ -7529,8 +8246,12 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
      ELSE 'CREATED' END END AS outcome
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true,
-                LATERAL (SELECT (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL AS present OFFSET 0) root,
-                LATERAL (SELECT root.present, root.present AND true AS shown, ARRAY['*', CASE WHEN array_remove(k.if_match || k.if_none_match, '*') <> '{}' AND "switchbackfn_leave_requests".tags_stand()
+                LATERAL (SELECT CASE WHEN false THEN "switchbackfn_leave_requests".has_partitioned_root(ROW(k."k1", k."k2"))
+                                     ELSE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL END
+                         OFFSET 0) root(present),
+                LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
+ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
+                     AND "switchbackfn_leave_requests".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
@@ -7561,7 +8282,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
       RAISE serialization_failure USING MESSAGE = 'another writer came first';
     END IF;
 
-    _ignored := "switchbackfn_leave_requests".store_old(_keys, _given);
+    _ignored := CASE cardinality(_keys) WHEN 1 THEN "switchbackfn_leave_requests".store_old_one(_keys[1], _given[1]) ELSE "switchbackfn_leave_requests".store_old(_keys, _given) END;
     IF _deferred IS NOT NULL AND NOT _atomic THEN
       _ignored := "switchbackfn_leave_requests".fire_deferred(_deferred);
     END IF;
@@ -7624,11 +8345,14 @@ DECLARE
   _after "switchbackfn_leave_requests".record;
   _stored boolean;
   _shared_only "switchbackfn_leave_requests".key[];
+  _bypassed boolean;
   _bypass text;
+  _commands cid;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
-"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)) INTO _fence, _answer.mark, _quiet FROM (-- For one_record.sql.
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)), false
+  INTO _fence, _answer.mark, _quiet, _bypassed FROM (-- For one_record.sql.
 SELECT CASE WHEN f.authority AND boot = (SELECT token FROM "switchbackfn_leave_requests".running) THEN f.epoch END AS epoch,
        CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
        NULL::boolean AS misfits_refused
@@ -7710,7 +8434,10 @@ END;
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = _given."reason", "status" = _given."status", "note" = _given."note", "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
+    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."reason" = _given."reason" THEN t."reason" ELSE _given."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."status" = _given."status" THEN t."status" ELSE _given."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
     RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
@@ -7729,7 +8456,7 @@ END;
   ON CONFLICT (k1, k2) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = 0
 
   WHERE _answer.counter IS NULL OR greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) = _answer.counter
-  RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
+  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;
@@ -7781,6 +8508,7 @@ SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "swi
     DECLARE
       _link integer := ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer / 16;
       _apart boolean;
+      _only_its_row boolean;
     BEGIN
       -- What the user's deferred triggers write is part of this transaction too.
       IF _stored IS NOT TRUE THEN
@@ -7796,13 +8524,18 @@ SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "swi
         END IF;
         INSERT INTO "switchbackmv_leave_requests".outbox VALUES (_link, k."k1", k."k2", _answer.epoch, _answer.counter, 0)
         RETURNING NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t
-          WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid <> 0) INTO _apart;
+          WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
           _answer.parcel := "switchbackfn_leave_requests".pack_own(k, _after, true AND _stored);
         END IF;
       ELSIF current_setting('switchback.held_1038803020', true) <> ''
         AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
-        _ignored := concat(set_config('switchback.lone_1038803020', k::text, true), set_config('switchback.written_link_1038803020', _link::text, true));
+        -- The version's cmin counts the statements that wrote or locked before it, in any function too. Ours are the
+        -- UPDATE, and the lock that all but a bare PUT take first.
+        _only_its_row := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
+          = CASE WHEN _kind = 'PUT' AND coalesce(_if_match, _if_none_match) IS NULL THEN '1' ELSE '2' END;
+        _ignored := concat(set_config('switchback.lone_1038803020', k::text, true), set_config('switchback.written_link_1038803020', _link::text, true),
+                           set_config('switchback.only_its_row_1038803020', concat(_only_its_row), true));
       ELSE
         _ignored := "switchbackfn_leave_requests".post(ARRAY[k], true);
       END IF;
@@ -7930,7 +8663,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.written_since(_before switchbackfn_leave_requests.tie[]) RETURNS TABLE(label text, acts_on_delete boolean, parent_gained boolean, parent_lost boolean, child_gained boolean, child_changed boolean)
+CREATE FUNCTION switchbackfn_leave_requests.written_since(_before switchbackfn_leave_requests.tie[], _tables regclass[]) RETURNS TABLE(label text, acts_on_delete boolean, parent_gained boolean, parent_lost boolean, child_gained boolean, child_changed boolean)
     LANGUAGE plpgsql
     AS $$
 BEGIN
@@ -7938,7 +8671,7 @@ BEGIN
     RETURN QUERY
       SELECT b.label, b.acts_on_delete, (a.parent).inserted <> (b.parent).inserted, (a.parent).deleted <> (b.parent).deleted,
              (a.child).inserted <> (b.child).inserted, ((a.child).updated, (a.child).deleted) <> ((b.child).updated, (b.child).deleted)
-      FROM unnest(_before) b JOIN unnest("switchbackfn_leave_requests".ties()) a USING (id);
+      FROM unnest(_before) b JOIN unnest("switchbackfn_leave_requests".ties(_tables)) a USING (id);
   END IF;
 END $$;
 
@@ -8082,6 +8815,28 @@ BEGIN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
   PERFORM "switchbackfn_leave_requests".require_current(_gaps);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    SET plan_cache_mode TO 'force_generic_plan'
+    AS $$
+DECLARE
+  _link integer;
+BEGIN
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    RETURN;
+  END IF;
+  FOREACH _link IN ARRAY _links LOOP
+    WHILE "switchbackfn_leave_requests".has_orphan(_link) LOOP
+      IF clock_timestamp() > statement_timestamp() + interval '3 s' THEN
+        PERFORM "switchbackfn_leave_requests".require_no_orphan(_link);
+      END IF;
+      PERFORM "switchbackfn_leave_requests".require_current("switchbackfn_leave_requests".gaps(_link)), pg_sleep(0.01);
+    END LOOP;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.seal(_gaps bigint, _pass text, OUT link text, OUT run text, OUT xid text, OUT stamps text, OUT prepare_as text, OUT parcel bytea) RETURNS record
@@ -8362,9 +9117,13 @@ CREATE VIEW switchbackfn_leave_requests.added_columns AS
  SELECT t.relation,
     t.key,
     t.identity,
-    ((a.attname)::text COLLATE "default") AS name
-   FROM ( VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text, 'first_day'::text, 'days'::text, 'reason'::text, 'status'::text, 'note'::text, 'revision'::text])) t(relation, key, identity, known),
-    LATERAL ( SELECT pg_attribute.attname
+    t.matches,
+    ((a.attname)::text COLLATE "default") AS name,
+    concat_ws(' '::text, 'new 0', a.attrelid, a.attnum) AS origin
+   FROM ( VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text, 'first_day'::text, 'days'::text, 'reason'::text, 'status'::text, 'note'::text, 'revision'::text],'t."employee_id" = k.k1 AND t."id" = k.k2'::text)) t(relation, key, identity, known, matches),
+    LATERAL ( SELECT pg_attribute.attrelid,
+            pg_attribute.attnum,
+            pg_attribute.attname
            FROM pg_attribute
           WHERE ((pg_attribute.attrelid = (to_regclass(t.relation))::oid) AND (pg_attribute.attnum > 0) AND (NOT pg_attribute.attisdropped) AND (pg_attribute.attgenerated = ''::"char") AND (pg_attribute.attname <> ALL (t.known)))
          OFFSET 0) a;
@@ -8418,7 +9177,7 @@ CREATE VIEW switchbackfn_leave_requests.redefined AS
     changed.make,
     changed.unmake,
     changed.with_holder,
-    (((changed.kind = ANY (ARRAY['column'::text, 'blind spots'::text])) OR ((NOT changed.with_holder) AND
+    (((changed.kind = ANY (ARRAY['column'::text, 'blind spots'::text])) OR (((NOT changed.with_holder) OR (false AND (changed.root IS NULL))) AND
         CASE
             WHEN (changed.kind = 'guard on'::text) THEN (changed.now IS NULL)
             ELSE (false OR (changed.was IS NOT NULL) OR ((changed.kind <> ALL (ARRAY['constraint'::text, 'index'::text])) AND (NOT ((changed.kind = 'option of'::text) AND (changed.now ~~ 'SET (%'::text)))))
@@ -8572,6 +9331,13 @@ CREATE VIEW switchbackfn_leave_requests.altered_forms AS
            FROM switchback_leave_requests.forms
           WHERE (forms.id <> (0)::oid)) was USING (kind, id))
   WHERE ((was.form IS DISTINCT FROM now.form) OR (was.home IS DISTINCT FROM ((('"switchback_leave_requests"'::text || '.forms'::text))::regclass)::oid));
+
+CREATE TABLE switchbackfn_leave_requests.backlogs (
+    link integer NOT NULL,
+    stamp bigint,
+    deposited pg_snapshot,
+    untied boolean NOT NULL
+);
 
 CREATE VIEW switchbackfn_leave_requests.bypassed AS
  SELECT m.relation
@@ -8845,8 +9611,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.reading REPLICA IDENTITY FULL;
 
 CREATE VIEW switchbackfn_leave_requests.record_keys AS
  SELECT "*VALUES*".column1 AS relation,
-    "*VALUES*".column2 AS columns
-   FROM (VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text])) "*VALUES*";
+    "*VALUES*".column2 AS columns,
+    "*VALUES*".column3 AS parts
+   FROM (VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text],'t."employee_id", t."id"'::text)) "*VALUES*";
 
 CREATE SEQUENCE switchbackfn_leave_requests.reopens_by
     START WITH 1
@@ -8951,6 +9718,23 @@ CREATE TABLE switchbackmv_leave_requests.decisions (
     reached boolean DEFAULT false NOT NULL
 );
 
+CREATE TABLE switchbackmv_leave_requests.deposits (
+    link integer NOT NULL,
+    part integer NOT NULL,
+    size integer,
+    stamps text,
+    keys text,
+    epochs text,
+    counters text,
+    records text,
+    unfit text,
+    units text,
+    sequences text,
+    settled text
+);
+ALTER TABLE ONLY switchbackmv_leave_requests.deposits ALTER COLUMN keys SET STORAGE EXTERNAL;
+ALTER TABLE ONLY switchbackmv_leave_requests.deposits ALTER COLUMN records SET STORAGE EXTERNAL;
+
 CREATE TABLE switchbackmv_leave_requests.differences (
     link integer NOT NULL,
     k1 bigint NOT NULL,
@@ -9041,7 +9825,8 @@ CREATE TABLE switchbackmv_leave_requests.outbox (
     k2 bigint,
     epoch bigint NOT NULL,
     counter bigint NOT NULL,
-    xid bigint NOT NULL
+    xid bigint NOT NULL,
+    poster xid8 DEFAULT pg_current_xact_id() NOT NULL
 )
 WITH (vacuum_truncate=off);
 
@@ -9612,6 +10397,9 @@ ALTER TABLE ONLY switchback_leave_requests.unfenced
 ALTER TABLE ONLY switchback_leave_requests.versions
     ADD CONSTRAINT versions_pkey PRIMARY KEY (k1, k2);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.backlogs
+    ADD CONSTRAINT backlogs_pkey PRIMARY KEY (link);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.carried
     ADD CONSTRAINT carried_pkey PRIMARY KEY (holder, kind, name);
 
@@ -9635,6 +10423,9 @@ ALTER TABLE ONLY switchbackmv_leave_requests.added
 
 ALTER TABLE ONLY switchbackmv_leave_requests.decisions
     ADD CONSTRAINT decisions_pkey PRIMARY KEY (link, run, xid);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.deposits
+    ADD CONSTRAINT deposits_pkey PRIMARY KEY (link, part);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.differences
     ADD CONSTRAINT differences_pkey PRIMARY KEY (link, k1, k2);
@@ -9680,6 +10471,8 @@ CREATE INDEX leave_requests_by_day ON public.leave_requests USING btree (first_d
 CREATE UNIQUE INDEX cascade_stop_id_columns_idx ON switchbackfn_leave_requests.cascade_stop USING btree (id) INCLUDE (columns);
 
 CREATE INDEX fences_link_bucket_idx ON switchbackmv_leave_requests.fences USING btree (link, bucket);
+
+CREATE INDEX outbox_by_poster ON switchbackmv_leave_requests.outbox USING btree (poster);
 
 CREATE INDEX outbox_by_transaction ON switchbackmv_leave_requests.outbox USING btree (xid) WHERE (xid <> 0);
 

@@ -11,6 +11,10 @@ SET row_security = off;
 
 CREATE SCHEMA switchback_employees;
 
+CREATE SCHEMA switchbackex_employees;
+
+COMMENT ON SCHEMA switchbackex_employees IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+
 CREATE SCHEMA switchbackfn_employees;
 
 COMMENT ON SCHEMA switchbackfn_employees IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
@@ -198,22 +202,25 @@ CREATE FUNCTION switchbackfn_employees.begin_round(_layout bigint, _round bigint
     SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
-DECLARE
-  _open "switchback_employees".ranges;
-  _last "switchbackfn_employees".key;
 BEGIN
   UPDATE "switchback_employees".mirror SET round = _round, repair = _repair, round_fingerprint = "switchbackfn_employees".fingerprint()
   WHERE layout = _layout
     AND (round < _round OR round = _round AND verified_round < round AND round_fingerprint <> "switchbackfn_employees".fingerprint());
   IF FOUND THEN
-    UPDATE "switchback_employees".ranges SET verified_to = NULL, verified = false, verified_records = 0;
+    UPDATE "switchback_employees".ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE true;
     -- What has been inserted since the last round gets a range with an end.
-    SELECT * INTO _open FROM "switchback_employees".ranges WHERE upto IS NULL;
-    _last := (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees".migration_in_progress_0 t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
-    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > ("switchbackfn_employees".keys_of(_open.after))[1]) THEN
-      UPDATE "switchback_employees".ranges SET upto = "switchbackfn_employees".parts_of(_last) WHERE id = _open.id;
-      INSERT INTO "switchback_employees".ranges (id, after, copied) VALUES (_open.id + 1, "switchbackfn_employees".parts_of(_last), true);
-    END IF;
+    DECLARE
+      _open "switchback_employees".ranges := (SELECT r FROM "switchback_employees".ranges r WHERE true AND upto IS NULL);
+      _last "switchbackfn_employees".key :=
+        (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees".migration_in_progress_0 t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
+    BEGIN
+      IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
+         AND (_open.after IS NULL OR _last > ("switchbackfn_employees".keys_of(_open.after))[1]) THEN
+        UPDATE "switchback_employees".ranges SET upto = "switchbackfn_employees".parts_of(_last) WHERE true AND id = _open.id;
+        INSERT INTO "switchback_employees".ranges (id, after, copied)
+        VALUES (_open.id + 1, "switchbackfn_employees".parts_of(_last), true);
+      END IF;
+    END;
   END IF;
 END $$;
 
@@ -306,7 +313,8 @@ BEGIN
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
   RETURN (
   SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
-                   ARRAY(SELECT c::text FROM "switchbackfn_employees".circumstances c))
+                   ARRAY(SELECT c::text FROM "switchbackfn_employees".circumstances c), nullif(false, false),
+                   (SELECT sum(hashtextextended(version, id::bigint) >> 20) FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s))
   FROM (
 -- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
             SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
@@ -477,6 +485,10 @@ CREATE FUNCTION switchbackfn_employees.copy_chunk(_size integer) RETURNS integer
 #variable_conflict use_column
 DECLARE
   _range "switchback_employees".ranges;
+  _id integer;
+  _from text[];
+  _ends text[];
+  _passed integer;
   _keys "switchbackfn_employees".key[];
   _records "switchbackfn_employees".record[];
   _claimed "switchbackfn_employees".key[];
@@ -485,12 +497,18 @@ BEGIN
   IF NOT "switchbackfn_employees".enter_mirror() THEN
     RETURN -1;
   END IF;
-  SELECT * INTO _range FROM "switchback_employees".ranges WHERE NOT copied ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+  -- For a chunk that is one transaction. The row's lock is its claim, against streams and other agents alike.
+  SELECT * INTO _range FROM -- A restore can take the copy back under a round of verification, which must not then go ahead of it.
+"switchback_employees".ranges WHERE true AND NOT copied AND (copied OR 'copied' = 'copied') ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
   IF NOT FOUND THEN
     RETURN -1;
   END IF;
-  _keys := "switchbackfn_employees".keys_between(("switchbackfn_employees".keys_of(coalesce(_range.copied_to, _range.after)))[1], ("switchbackfn_employees".keys_of(_range.upto))[1], _size);
-  _records := "switchbackfn_employees".load_old(_keys);
+  _id := _range.id;
+  _from := coalesce(_range.copied_to, _range.after);
+  _keys := "switchbackfn_employees".keys_between(("switchbackfn_employees".keys_of(_from))[1], ("switchbackfn_employees".keys_of(_range.upto))[1], _size);
+  _passed := cardinality(_keys);
+  _ends := CASE WHEN _passed < _size THEN _range.upto ELSE "switchbackfn_employees".parts_of(_keys[_size]) END;
+  _records := "switchbackfn_employees".load_neighbours(_keys);
 
   -- A hold point: whoever has this lock stops the copy between its read and its claim.
   _ignored := pg_advisory_xact_lock_shared(1398227458, 490336133);
@@ -524,11 +542,12 @@ SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history)
     PERFORM "switchbackfn_employees".mirror_forward(_claimed, _records);
   END;
 
+  -- Only if the range is still where the chunk found it.
   UPDATE "switchback_employees".ranges
-  SET copied_to = coalesce("switchbackfn_employees".parts_of(_keys[cardinality(_keys)]), copied_to), copied = cardinality(_keys) < _size,
-      copied_records = copied_records + cardinality(_keys)
-  WHERE id = _range.id;
-  RETURN cardinality(_keys);
+  SET copied_to = _ends, copied = _ends IS NOT DISTINCT FROM upto,
+      copied_records = copied_records + _passed 
+  WHERE true AND id = _id AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  RETURN _passed;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.cut_keys(OUT _records bigint, OUT _bounds switchbackfn_employees.key[]) RETURNS record
@@ -560,10 +579,16 @@ DECLARE
   _shown boolean;
   _tags text[];
 BEGIN
-  PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
-  _present := FOUND;
+  IF false THEN
+    _present := "switchbackfn_employees".lock_partitioned_root(k);
+  ELSE
+    PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+    _present := FOUND;
+  END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, ARRAY['*', CASE WHEN array_remove(_if_match || _if_none_match, '*') <> '{}' AND "switchbackfn_employees".tags_stand()
+  SELECT _present OR (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
+                     AND "switchbackfn_employees".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, 0)
   INTO _present, _shown, _tags, _answer.counter
@@ -645,7 +670,7 @@ CREATE FUNCTION switchbackfn_employees.divide() RETURNS void
     AS $$
 #variable_conflict use_column
 DECLARE
-  _bounds "switchbackfn_employees".key[];
+  _bounds json;
   _records bigint;
 BEGIN
   IF NOT "switchbackfn_employees".enter_mirror() THEN
@@ -655,12 +680,15 @@ BEGIN
   IF EXISTS (SELECT FROM "switchback_employees".ranges) THEN
     RETURN;
   END IF;
-  SELECT * INTO _records, _bounds FROM "switchbackfn_employees".cut_keys();
-  -- Whatever lies past the last key was written since mirroring began, so that range needs no copy.
+  SELECT * INTO _records, _bounds FROM (SELECT c._records AS estimate,
+       to_json(ARRAY(SELECT to_json("switchbackfn_employees".parts_of(bound)) FROM (SELECT unnest(c._bounds) AS bound) b)) AS cuts
+FROM "switchbackfn_employees".cut_keys() c) s;
+  -- Whatever lies past the last bound was written since mirroring began, so that range needs no copy.
   INSERT INTO "switchback_employees".ranges (id, after, upto, copied)
-  SELECT i, "switchbackfn_employees".parts_of(_bounds[i - 1]), "switchbackfn_employees".parts_of(_bounds[i]), i > cardinality(_bounds)
-  FROM generate_series(1, cardinality(_bounds) + 1) i;
-  UPDATE "switchback_employees".mirror SET total_records = _records;
+  SELECT n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
+  FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
+        FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  UPDATE "switchback_employees".mirror SET total_records = _records WHERE true;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.drift(_keys switchbackfn_employees.key[], _records switchbackfn_employees.record[]) RETURNS SETOF switchbackfn_employees.drift
@@ -688,9 +716,26 @@ CREATE FUNCTION switchbackfn_employees.drift_between(_after switchbackfn_employe
     LANGUAGE plpgsql STABLE
     AS $$
 #variable_conflict use_column
+DECLARE
+  _most integer;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
-  RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."period", w."gross")::"switchbackfn_employees".row_1 AS wanted, ROW(h."employee_id", h."period", h."gross")::"switchbackfn_employees".row_1 AS held,
+  -- Rows that come in the same order with the same bytes need no join. The first few tell whether that is worth trying.
+  FOREACH _most IN ARRAY ARRAY[50, NULL] LOOP
+    IF NOT record_image_eq(
+      ROW(ARRAY(SELECT r FROM (SELECT ROW(t.*)::"switchbackfn_employees".row_1
+                               FROM (SELECT t."employee_id", t."period", t."gross" FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM unnest(_records) r WHERE r."id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
+SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
+) q) t) t) w(r) LIMIT _most)),
+      ROW(ARRAY(SELECT r FROM (SELECT ROW(t.*)::"switchbackfn_employees".row_1
+                               FROM (SELECT t."employee_id", t."period", t."gross" FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t) t) h(r) LIMIT _most)))
+    THEN
+      RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."period", w."gross")::"switchbackfn_employees".row_1 AS wanted, ROW(h."employee_id", h."period", h."gross")::"switchbackfn_employees".row_1 AS held,
         CASE WHEN w._present THEN ROW(w."employee_id")::"switchbackfn_employees".key ELSE ROW(h."employee_id")::"switchbackfn_employees".key END AS key,
         CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
  FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
@@ -707,7 +752,17 @@ UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WH
 WHERE w._present IS NULL OR h._present IS NULL OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text OFFSET 0) d;
+      EXIT;
+    END IF;
+  END LOOP;
 END $$;
+
+CREATE FUNCTION switchbackfn_employees.each_shown() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN 'SELECT CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END AS _record
+FROM (SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY[''public.employees'']::text[])
+) q WHERE q."id" = k.k1) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
 
 CREATE FUNCTION switchbackfn_employees.end_statement(_table oid, _event text) RETURNS boolean
     LANGUAGE plpgsql
@@ -836,11 +891,13 @@ CREATE FUNCTION switchbackfn_employees.finish_round() RETURNS void
     SET xmloption TO 'content'
     AS $$
 BEGIN
-  PERFORM FROM "switchback_employees".mirror WHERE layout = 2 FOR UPDATE;
+  -- The verdict is given only if the verified ranges join up from one infinity to the other.
+  PERFORM FROM "switchback_employees".mirror WHERE true FOR UPDATE;
   UPDATE "switchback_employees".mirror SET verified_round = round, verdict_fingerprint = round_fingerprint
-  WHERE layout = 2 AND verified_round < round
-    AND (SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
-FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchback_employees".ranges) r);
+  WHERE true AND layout = 2 AND verified_round < round AND (
+    SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous)
+           AND count(*) FILTER (WHERE upto IS NULL) = 1
+    FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM "switchback_employees".ranges WHERE true) r);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.fire_deferred(_triggers text) RETURNS void
@@ -909,6 +966,15 @@ BEGIN
   RETURN ARRAY[k.k1::text] || "switchbackix_employees".made_from(CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END);
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.has_partitioned_root(k switchbackfn_employees.key) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  RETURN (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.has_referred_values(_name text) RETURNS boolean
@@ -987,7 +1053,15 @@ CREATE FUNCTION switchbackfn_employees.is_plain() RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
     AS $$
 BEGIN
-  RETURN "switchbackfn_employees".is_plain_now();
+  RETURN "switchbackfn_employees".is_plain_as_planned();
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.is_plain_as_planned() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)));
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.is_plain_now() RETURNS boolean
@@ -1004,6 +1078,13 @@ BEGIN
         AND CASE WHEN child.id IS NULL THEN f.confdeltype NOT IN ('a', 'r') OR NOT (f.confupdtype = 'r' OR refers.to_key)
                  ELSE NOT "switchbackfn_employees".ties_to_record(f, child.key, parent.key) END))
     FROM own parent);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.is_plain_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".is_plain_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.is_port() RETURNS boolean
@@ -1250,12 +1331,43 @@ BEGIN
   RETURN _records;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.load_neighbours(_keys switchbackfn_employees.key[]) RETURNS switchbackfn_employees.record[]
+    LANGUAGE plpgsql STABLE
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _first "switchbackfn_employees".key := _keys[1];
+  _last "switchbackfn_employees".key := _keys[cardinality(_keys)];
+  _records "switchbackfn_employees".record[];
+BEGIN
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  IF true THEN
+    _records := ARRAY(SELECT ROW(t."id", t."name", t."pay_history")::"switchbackfn_employees".record FROM (SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) t
+                      WHERE (t."id") >= (_first."k1") AND (t."id") <= (_last."k1")
+                      ORDER BY t."id" LIMIT cardinality($1));
+    IF ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM unnest(_records) t) = _keys THEN
+      RETURN _records;
+    END IF;
+  END IF;
+  RETURN "switchbackfn_employees".load_old(_keys);
+END $_$;
+
 CREATE FUNCTION switchbackfn_employees.load_new(_keys switchbackfn_employees.key[]) RETURNS switchbackfn_employees.record[]
     LANGUAGE plpgsql STABLE
     AS $$
 #variable_conflict use_column
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
+  IF false AND cardinality(_keys) = 1 THEN
+    DECLARE
+      k "switchbackfn_employees".key := _keys[1];
+    BEGIN
+      RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+) q WHERE q."id" = k.k1) WHERE true);
+    END;
+  END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) FROM unnest(_keys) k WHERE true);
@@ -1267,6 +1379,16 @@ CREATE FUNCTION switchbackfn_employees.load_old(_keys switchbackfn_employees.key
 #variable_conflict use_column
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
+  IF false AND cardinality(_keys) = 1 THEN
+    DECLARE
+      k "switchbackfn_employees".key := _keys[1];
+    BEGIN
+      RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+) q WHERE q."id" = k.k1) WHERE true);
+    END;
+  END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) FROM unnest(_keys) k WHERE true);
@@ -1293,6 +1415,16 @@ WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employ
 EXCEPTION WHEN invalid_schema_name THEN
   RAISE lock_not_available USING MESSAGE = 'another step has just passed the gate';
 END $_$;
+
+CREATE FUNCTION switchbackfn_employees.lock_partitioned_root(k switchbackfn_employees.key) RETURNS boolean
+    LANGUAGE plpgsql
+    SET plan_cache_mode TO 'auto'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+  RETURN FOUND;
+END $$;
 
 CREATE FUNCTION switchbackfn_employees.lock_roots(_keys switchbackfn_employees.key[]) RETURNS void
     LANGUAGE plpgsql
@@ -1603,6 +1735,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_employees".row_0[]; _changed0 "switchbackfn_employees".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_employees".row_0[];
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
@@ -1621,6 +1754,8 @@ SELECT "id", "name", "pay_history" FROM "switchbackfn_employees".migration_in_pr
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed0 := array_append(_changed0, _difference._row);
       _columns0 := array_append(_columns0, _difference._columns);
@@ -1640,8 +1775,10 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -1688,7 +1825,8 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                               ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -1696,17 +1834,20 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
         DECLARE
           r "switchbackfn_employees".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history" WHERE (t."id") = (r."id");
+          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history"
+        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                         ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
@@ -1890,6 +2031,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone1 "switchbackfn_employees".row_1[]; _changed1 "switchbackfn_employees".row_1[]; _columns1 varbit[]; _added1 "switchbackfn_employees".row_1[];
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
@@ -1908,6 +2050,8 @@ SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees".migration_
 WHERE w._present IS NULL OR h._present IS NULL OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed1 := array_append(_changed1, _difference._row);
       _columns1 := array_append(_columns1, _difference._columns);
@@ -1918,7 +2062,7 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
     END IF;
   END LOOP;
   IF _gone1 IS NOT NULL OR _changed1 IS NOT NULL OR _added1 IS NOT NULL THEN
-    IF _changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL THEN
+    IF _seen_plain IS NOT TRUE AND (_changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL) THEN
       IF NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
         PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
@@ -1940,8 +2084,10 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[2], false) = (_pass = 2) THEN
@@ -2003,7 +2149,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
     END LOOP;
     _reached := true;
     IF cardinality(_changed1) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.pay_periods') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+                                               ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
     ELSIF _columns1[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed1 IS NOT NULL THEN
@@ -2021,7 +2168,8 @@ WHERE t.ctid = r._place;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
+      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+                                         ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
     END IF;
     IF NOT _reached THEN
 
@@ -2384,7 +2532,10 @@ CREATE FUNCTION switchbackfn_employees.tell_port_of_index() RETURNS boolean
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
-  PERFORM "switchbackfn_employees".tell_port("switchbackix_employees".ticket()::json);
+  -- In a move no write waits for an index.
+  IF to_regnamespace('"switchbackmv_employees"') IS NULL THEN
+    PERFORM "switchbackfn_employees".tell_port("switchbackix_employees".ticket()::json);
+  END IF;
   RETURN set_config('switchback.told_of_index_490336133', 'on', true) IS NOT NULL;
 END $$;
 
@@ -2625,8 +2776,8 @@ BEGIN RETURN QUERY
   WITH RECURSIVE reached(class, id, purpose, via, word, body) AS (
     SELECT 0::oid, 0::oid, purpose, 0::oid, NULL::name, body COLLATE "C" FROM (
       VALUES ('record', ''), ('mapping', 'SELECT e.id, e.name,
-       (SELECT coalesce(jsonb_agg(jsonb_build_object(''period'', period, ''gross'', gross) ORDER BY period), ''[]'')
-        FROM pay_periods WHERE employee_id = e.id) AS pay_history
+       to_jsonb(ARRAY(SELECT p FROM (SELECT period, gross FROM pay_periods WHERE employee_id = e.id) p
+                      ORDER BY period)) AS pay_history
 FROM employees e
 ;SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ;'), ('definition', '''[]''::jsonb')
@@ -2783,6 +2934,8 @@ DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name) FROM unnest(ARRAY['public.employees', 'public.pay_periods']::text[]) name WHERE to_regclass(name) IS NOT NULL);
   _tables oid[] := ARRAY(WITH RECURSIVE tree(id) AS (
     SELECT unnest(_top) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND c.relispartition) TABLE tree);
+  _standing oid[] := ARRAY(SELECT id FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s);
+  _views oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (_standing) AND relkind IN ('v', 'm'));
 BEGIN
   WITH reached AS MATERIALIZED (SELECT * FROM "switchbackfn_employees".reach(_tables) WHERE class <> 'pg_class'::regclass OR id <> ALL (_tables) OR purpose NOT IN ('definition', 'record')),
   t AS MATERIALIZED (
@@ -2793,9 +2946,10 @@ BEGIN
     FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND attnum > 0 AND NOT attisdropped WHERE t.oid = ANY (_top)),
   -- What stands alone. 'version' moves with any change that could make it give other values.
   used AS MATERIALIZED (
-    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)) u,
+    SELECT u.class, u.id, o.type AS kind, o.identity AS holder, x.* FROM (SELECT DISTINCT class, id FROM reached WHERE class <> 0 AND id <> ALL (_tables)
+      UNION SELECT class, id FROM (SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false) s) u,
     pg_identify_object(u.class, u.id, 0) o,
-    LATERAL (-- Of the object (u.class, u.id), which stands alone: its keyword, owner, rights, definition, statement and version.
+    LATERAL (SELECT * FROM (-- Of the object (u.class, u.id), which stands alone: its keyword, owner, rights, definition, statement and version.
 SELECT 'ROUTINE', p.proowner, coalesce(p.proacl, acldefault('f', p.proowner)), whole.text, whole.text || ';', p.xmin::text
 FROM pg_proc p, LATERAL (SELECT CASE WHEN p.prokind <> 'a' THEN pg_get_functiondef(p.oid) END) whole(text) WHERE (p.tableoid, p.oid) = (u.class, u.id)
 UNION ALL
@@ -2849,7 +3003,12 @@ SELECT 'COLLATION', c.collowner, NULL, 'is there', NULL, concat_ws(' ', c.oid, p
 UNION ALL
 SELECT NULL, NULL, NULL, NULL, NULL, extversion FROM pg_extension e WHERE (e.tableoid, e.oid) = (u.class, u.id)
 UNION ALL
-SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) x(keyword, owner, acl, definition, make, version)
+SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) y WHERE u.id <> ALL (_views)
+             UNION ALL -- As the objects of fact_kinds.sql.
+SELECT 'TABLE', c.relowner, c.relacl, v.definition,
+       CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
+WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)) x(keyword, owner, acl, definition, make, version)
     WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
   owned(class, id, holder, root, keyword, owner, acl) AS (
@@ -2865,6 +3024,7 @@ SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indi
        || regexp_replace(substring(pg_get_indexdef(c.oid) FROM ' USING .*'), ' WITH \(\w+=[^()]*\)', ''), NULL,
        format('DROP INDEX IF EXISTS %s;', c.oid::regclass)
 FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_'
 WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = c.oid AND contype <> 'f')
 UNION ALL
 SELECT g.tableoid, g.oid, t.holder, t.root, part.*
@@ -2943,7 +3103,8 @@ FROM t, LATERAL (
   WHERE t.relreplident <> 'd') s(kind, name, value, reset)
 UNION ALL
 SELECT t.holder, t.root, 'option of', c.relname || ': ' || s.name, s.value, altering || s.value || ';', altering || s.reset || ';'
-FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition,
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
+  AND c.relname !~ '^switchback_rows_',
      format('ALTER INDEX IF EXISTS %s ', c.oid::regclass) altering, LATERAL (
   SELECT option_name, format('SET (%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(c.reloptions)
   UNION ALL
@@ -2964,7 +3125,13 @@ WHERE s.value IS NOT NULL
 UNION ALL
 SELECT u.holder, NULL, 'cache', '', seqcache::text, format('ALTER SEQUENCE %s CACHE %s;', u.holder, seqcache), NULL
 FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.id) s(holder, root, kind, name, definition, make, unmake)
-    UNION ALL SELECT holder, kind, '', definition, make, NULL, NULL, NULL, NULL, NULL FROM used WHERE definition IS NOT NULL
+    UNION ALL
+    SELECT holder, kind, '', coalesce(definition, 'is there'), make,
+           CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
+                THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
+    FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL
+    SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE false
     UNION ALL
     SELECT DISTINCT u.holder, u.kind, '', NULL, NULL, NULL, u.version, r.purpose, NULL, NULL::integer
     FROM used u JOIN reached r USING (class, id) WHERE r.purpose <> 'definition' AND u.version IS NOT NULL
@@ -3026,7 +3193,7 @@ substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
 FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
 WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace('"switchbackix_employees"')) AND p.proname ~ 'documents_\d+') d(purpose, body), "switchbackfn_employees".unsteadiness(body) why WHERE why IS NOT NULL) s(holder, why, purpose))
   SELECT ARRAY(SELECT f::"switchbackfn_employees".fact FROM found f),
-         ARRAY(SELECT unnest(_tables) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
+         ARRAY(SELECT unnest(_tables || _standing) UNION SELECT id FROM reached WHERE class <> 0 UNION SELECT id FROM attached
                UNION SELECT reltoastrelid FROM t WHERE reltoastrelid <> 0
                UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_tables)
                UNION SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT id FROM reached)) AND typrelid <> 0),
@@ -3363,7 +3530,9 @@ CREATE FUNCTION switchbackfn_employees.require_no_hidden_rows(_names text[]) RET
     LANGUAGE plpgsql
     AS $_$
 DECLARE
-  _table regclass := (SELECT m.oid FROM unnest(_names) name JOIN pg_class m ON m.oid = to_regclass(name) WHERE -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
+  _table regclass := (
+    SELECT m.oid FROM unnest(_names) name, LATERAL (SELECT * FROM pg_class WHERE oid = to_regclass(name) OFFSET 0) m
+    WHERE -- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
 row_security_active(m.oid) AND NOT (
   SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
   FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
@@ -4039,6 +4208,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone1 "switchbackfn_employees".row_1[]; _changed1 "switchbackfn_employees".row_1[]; _columns1 varbit[]; _added1 "switchbackfn_employees".row_1[];
 BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
@@ -4063,7 +4233,7 @@ WHERE w._present IS NULL OR h._present IS NULL OR -- Equal bytes are the short c
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone1 IS NOT NULL OR _changed1 IS NOT NULL OR _added1 IS NOT NULL THEN
-    IF _changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL THEN
+    IF _seen_plain IS NOT TRUE AND (_changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL) THEN
       IF NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
         PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
@@ -4085,8 +4255,10 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[2], false) = (_pass = 2) THEN
@@ -4148,7 +4320,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
     END LOOP;
     _reached := true;
     IF cardinality(_changed1) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.pay_periods') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+                                               ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
     ELSIF _columns1[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed1 IS NOT NULL THEN
@@ -4166,7 +4339,8 @@ WHERE t.ctid = r._place;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
+      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+                                         ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
     END IF;
     IF NOT _reached THEN
 
@@ -4204,6 +4378,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_employees".row_0[]; _changed0 "switchbackfn_employees".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_employees".row_0[];
 BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
@@ -4237,8 +4412,10 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -4304,7 +4481,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                               ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -4312,17 +4490,20 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         DECLARE
           r "switchbackfn_employees".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history" WHERE (t."id") = (r."id");
+          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history"
+        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                         ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
         -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
@@ -4369,6 +4550,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_employees".row_0[]; _changed0 "switchbackfn_employees".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_employees".row_0[];
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
@@ -4387,6 +4569,8 @@ SELECT "id", "name", "pay_history" FROM "switchbackfn_employees".migration_in_pr
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
+    -- This spares what follows a statement each.
+    _seen_plain := _difference._columns IS NULL;
     IF _difference._held AND _difference._wanted THEN
       _changed0 := array_append(_changed0, _difference._row);
       _columns0 := array_append(_columns0, _difference._columns);
@@ -4406,8 +4590,10 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -4473,7 +4659,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                               ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -4481,17 +4668,20 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         DECLARE
           r "switchbackfn_employees".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history" WHERE (t."id") = (r."id");
+          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history"
+        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                         ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
         -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
@@ -4538,6 +4728,7 @@ DECLARE
   _written bigint;
   _reached boolean;
   _knotted boolean[];
+  _seen_plain boolean;
   _gone0 "switchbackfn_employees".row_0[]; _changed0 "switchbackfn_employees".row_0[]; _columns0 varbit[]; _added0 "switchbackfn_employees".row_0[];
 BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
@@ -4571,8 +4762,10 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-    SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+    IF _seen_plain IS NOT TRUE THEN
+      SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+    END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
       IF coalesce(_knotted[1], false) = (_pass = 2) THEN
@@ -4619,7 +4812,8 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
     END LOOP;
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                               ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _changed0 IS NOT NULL THEN
@@ -4627,17 +4821,20 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
         DECLARE
           r "switchbackfn_employees".row_0 := _changed0[1];
         BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history" WHERE (t."id") = (r."id");
+          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
         END;
       ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = r."name", "pay_history" = r."pay_history"
+        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
 FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
       END IF;
 
     END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")', ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+                                         ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
@@ -4680,6 +4877,7 @@ CREATE FUNCTION switchbackfn_employees.suspects(_after switchbackfn_employees.ke
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[] := "switchbackfn_employees".keys_between(_after, _upto, NULL);
+  _roots integer := cardinality(_keys);
   _records "switchbackfn_employees".record[];
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
@@ -4687,7 +4885,7 @@ BEGIN
     _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_employees".key FROM unnest(_keys) k
                    WHERE (SELECT true FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) IS NULL);
   END IF;
-  _records := "switchbackfn_employees".load_old(_keys);
+  _records := CASE cardinality(_keys) WHEN _roots THEN "switchbackfn_employees".load_neighbours(_keys) ELSE "switchbackfn_employees".load_old(_keys) END;
   RETURN ARRAY(
     SELECT key FROM "switchbackfn_employees".drift_between(_after, _upto, _records)
     UNION
@@ -4739,10 +4937,36 @@ CREATE FUNCTION switchbackfn_employees.tags_stand() RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
+  -- Asked apart, because the view's plan is dear to make and to start, even where none of it runs.
+  IF NOT EXISTS (SELECT FROM "switchback_employees".forms WHERE kind = 'owed' OR id <> 0) THEN
+    RETURN true;
+  END IF;
   RETURN CASE WHEN EXISTS (SELECT FROM "switchback_employees".forms WHERE kind = 'owed') THEN false
-              WHEN EXISTS (SELECT FROM "switchback_employees".forms WHERE id <> 0)
-                THEN NOT EXISTS (SELECT FROM "switchbackfn_employees".altered_forms WHERE changes_records)
-              ELSE true END;
+              ELSE NOT EXISTS (SELECT FROM "switchbackfn_employees".altered_forms WHERE changes_records) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.take_effect() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM "switchback_employees".columns) THEN
+    -- The migration begins. By the views, since the earlier functions' text now names the new ones.
+    IF to_regclass('"switchbackold_employees"' || '.altered_forms') IS NOT NULL THEN
+      INSERT INTO "switchback_employees".overhauls SELECT WHERE EXISTS (SELECT FROM "switchbackold_employees".altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM "switchbackold_employees".altered_forms WHERE changes_records)
+  OR EXISTS (SELECT FROM "switchback_employees".forms WHERE kind = 'owed') OR EXISTS (SELECT FROM "switchback_employees".overhauls);
+    END IF;
+    PERFORM "switchbackfn_employees".raise_least_epoch(2);
+    DELETE FROM "switchback_employees".columns;
+    DELETE FROM "switchback_employees".forms;
+  END IF;
+  UPDATE "switchback_employees".least_epoch SET epoch = 0 WHERE epoch < 0;
+  IF FOUND THEN
+    DELETE FROM "switchback_employees".forms;
+  END IF;
+  PERFORM "switchbackfn_employees".note_forms();
+  IF true THEN
+    PERFORM "switchbackfn_employees".note_record(ARRAY['id', 'name', 'pay_history']::text[], ARRAY['bigint', 'text', 'jsonb']::text[]);
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.take_postponed(_keys switchbackfn_employees.key[]) RETURNS boolean
@@ -4976,6 +5200,10 @@ CREATE FUNCTION switchbackfn_employees.verify_chunk(_size integer) RETURNS integ
 #variable_conflict use_column
 DECLARE
   _range "switchback_employees".ranges;
+  _id integer;
+  _from text[];
+  _ends text[];
+  _passed integer;
   _repair text;
   _after "switchbackfn_employees".key;
   _upto "switchbackfn_employees".key;
@@ -4987,20 +5215,27 @@ BEGIN
   IF NOT "switchbackfn_employees".enter_mirror() THEN
     RETURN -1;
   END IF;
-  SELECT * INTO _range FROM "switchback_employees".ranges WHERE copied AND NOT verified ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+  -- For a chunk that is one transaction. The row's lock is its claim, against streams and other agents alike.
+  SELECT * INTO _range FROM -- A restore can take the copy back under a round of verification, which must not then go ahead of it.
+"switchback_employees".ranges WHERE true AND NOT verified AND (copied OR 'verified' = 'copied') ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
   IF NOT FOUND THEN
     RETURN -1;
   END IF;
+  _id := _range.id;
+  _from := coalesce(_range.verified_to, _range.after);
   _repair := (SELECT repair FROM "switchback_employees".mirror);
-  _after := ("switchbackfn_employees".keys_of(coalesce(_range.verified_to, _range.after)))[1];
+  _after := ("switchbackfn_employees".keys_of(_from))[1];
   _upto := ("switchbackfn_employees".keys_of(_range.upto))[1];
   IF _range.upto IS NULL THEN
     -- Inserts keep extending the last range. Its chunks grow, so that verification overtakes them.
     _size := least(_size + _range.verified_records / 2, greatest(_size, 20000));
   END IF;
   _keys := "switchbackfn_employees".keys_between(_after, _upto, _size);
-  IF cardinality(_keys) = _size THEN
+  _passed := cardinality(_keys);
+  _ends := _range.upto;
+  IF _passed = _size THEN
     _upto := _keys[_size];
+    _ends := "switchbackfn_employees".parts_of(_upto);
   END IF;
 
   _suspects := "switchbackfn_employees".suspects(_after, _upto);
@@ -5033,10 +5268,12 @@ UNION ALL (SELECT t.ctid FROM "switchback_employees".differences t WHERE _after.
     END IF;
   END LOOP;
 
+  -- Only if the range is still where the chunk found it.
   UPDATE "switchback_employees".ranges
-  SET verified_to = "switchbackfn_employees".parts_of(_upto), verified = cardinality(_keys) < _size, verified_records = verified_records + cardinality(_keys)
-  WHERE id = _range.id;
-  RETURN cardinality(_keys);
+  SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto,
+      verified_records = verified_records + _passed 
+  WHERE true AND id = _id AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from;
+  RETURN _passed;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.vet_delete_0() RETURNS trigger
@@ -5360,7 +5597,7 @@ END $_$;
 
 CREATE FUNCTION switchbackfn_employees.without_entry(_entries text, _entry text) RETURNS text
     LANGUAGE sql IMMUTABLE
-    RETURN CASE strpos(_entries, _entry) WHEN 0 THEN _entries ELSE OVERLAY(_entries PLACING ''::text FROM strpos(_entries, _entry) FOR length(_entry)) END;
+    RETURN regexp_replace(_entries, _entry, ''::text, 'q'::text);
 
 CREATE FUNCTION switchbackfn_employees.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
     LANGUAGE plpgsql IMMUTABLE ROWS 20
@@ -5442,8 +5679,12 @@ BEGIN
           AS o(k1, kind, epoch, body, if_match, if_none_match, n)) k;
 
   -- In the order of their keys, so that two calls do not deadlock.
-  PERFORM count(*) FROM unnest(_asked) k,
-    LATERAL (SELECT FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+  IF false THEN
+    PERFORM "switchbackfn_employees".lock_partitioned_root(ROW(k."k1")) FROM unnest(_asked) k WHERE NOT k.stale;
+  ELSE
+    PERFORM count(*) FROM unnest(_asked) k,
+      LATERAL (SELECT FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+  END IF;
 
   FOR _operations IN SELECT array_agg(o ORDER BY k1) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
     SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::"switchbackfn_employees".result) FILTER (WHERE NOT applies),
@@ -5465,8 +5706,12 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
      ELSE 'CREATED' END END AS outcome
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true,
-                LATERAL (SELECT (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL AS present OFFSET 0) root,
-                LATERAL (SELECT root.present, root.present AND true AS shown, ARRAY['*', CASE WHEN array_remove(k.if_match || k.if_none_match, '*') <> '{}' AND "switchbackfn_employees".tags_stand()
+                LATERAL (SELECT CASE WHEN false THEN "switchbackfn_employees".has_partitioned_root(ROW(k."k1"))
+                                     ELSE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL END
+                         OFFSET 0) root(present),
+                LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
+ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
+                     AND "switchbackfn_employees".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
@@ -5503,7 +5748,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
       _shared_only := "switchbackfn_employees".keeping_new_rows(_keys, _given);
     END IF;
-    _ignored := "switchbackfn_employees".store_old(_keys, _given);
+    _ignored := CASE cardinality(_keys) WHEN 1 THEN "switchbackfn_employees".store_old_one(_keys[1], _given[1]) ELSE "switchbackfn_employees".store_old(_keys, _given) END;
     IF _deferred IS NOT NULL AND NOT _atomic THEN
       _ignored := "switchbackfn_employees".fire_deferred(_deferred);
     END IF;
@@ -5583,11 +5828,15 @@ DECLARE
   _after "switchbackfn_employees".record;
   _stored boolean;
   _shared_only "switchbackfn_employees".key[];
+  _bypassed boolean;
   _bypass text;
+  _commands cid;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
-"switchbackfn_employees".is_quiet('public.employees') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0)) INTO _fence, _answer.mark, _quiet FROM (-- No row for a call that epochs() turns away.
+"switchbackfn_employees".is_quiet('public.employees') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0)), -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))
+  INTO _fence, _answer.mark, _quiet, _bypassed FROM (-- No row for a call that epochs() turns away.
 SELECT f.epoch, NULL::bigint AS mark, f.authority
 FROM "switchback_employees".fences f, "switchback_employees".boot, "switchback_employees".state
 WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postmaster_start_time() AND "switchback_employees".is_at_home(token) AND generation = 2) f;
@@ -5597,9 +5846,11 @@ WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postma
     RETURN _answer;
   END IF;
 
+  IF _bypassed THEN
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
     _bypass := "switchbackfn_employees".begin_vetting(ARRAY[k], ARRAY['public.employees', 'public.pay_periods']::text[]);
+  END IF;
   END IF;
 
   -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
@@ -5688,7 +5939,8 @@ END;
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = _given."name", "pay_history" = _given."pay_history" WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND record_image_ne(ROW(t."name", t."pay_history"), ROW(_given."name", _given."pay_history"))
+    UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(_given."pay_history"::jsonb)) THEN t."pay_history" ELSE _given."pay_history" END WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND record_image_ne(ROW(t."name", t."pay_history"), ROW(_given."name", _given."pay_history"))
     RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
@@ -5707,7 +5959,7 @@ END;
   ON CONFLICT (k1) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = 2
 
   WHERE _answer.counter IS NULL OR greatest(v.counter, 0) = _answer.counter
-  RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
+  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;
@@ -5766,6 +6018,10 @@ SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchba
   IF current_setting('switchback.last_note_490336133', true) <> '' AND concat(current_setting('switchback.under_way_490336133', true)) = '' THEN
     _ignored := "switchbackfn_employees".mirror_noted(false);
   END IF;
+  -- Each such condition is a statement, so one stands for both.
+  IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) OR -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
   -- As in routed.sql.
   IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
@@ -5779,6 +6035,7 @@ SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchba
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
     _ignored := "switchbackfn_employees".end_vetting(_bypass::refcursor);
+  END IF;
   END IF;
 
   _answer.record := to_json(_after);
@@ -6462,7 +6719,7 @@ CREATE VIEW switchbackfn_employees.redefined AS
     changed.make,
     changed.unmake,
     changed.with_holder,
-    (((changed.kind = ANY (ARRAY['column'::text, 'blind spots'::text])) OR ((NOT changed.with_holder) AND
+    (((changed.kind = ANY (ARRAY['column'::text, 'blind spots'::text])) OR (((NOT changed.with_holder) OR (false AND (changed.root IS NULL))) AND
         CASE
             WHEN (changed.holder <> changed.root) THEN false
             WHEN (changed.holder = ANY (ARRAY[]::text[])) THEN (changed.kind <> ALL (ARRAY['partition'::text, 'setting'::text, 'setting of'::text, 'option of'::text, 'statistics object'::text]))
@@ -6822,9 +7079,12 @@ CREATE VIEW switchbackfn_employees.migration_in_progress_new WITH (security_invo
     r.pay_history
    FROM ( SELECT e.id,
             e.name,
-            ( SELECT COALESCE(jsonb_agg(jsonb_build_object('period', pay_periods.period, 'gross', pay_periods.gross) ORDER BY pay_periods.period), '[]'::jsonb) AS "coalesce"
-                   FROM public.pay_periods
-                  WHERE (pay_periods.employee_id = e.id)) AS pay_history
+            to_jsonb(ARRAY( SELECT p.*::record AS p
+                   FROM ( SELECT pay_periods.period,
+                            pay_periods.gross
+                           FROM public.pay_periods
+                          WHERE (pay_periods.employee_id = e.id)) p
+                  ORDER BY p.period)) AS pay_history
            FROM public.employees e) r;
 
 CREATE VIEW switchbackfn_employees.migration_in_progress_old WITH (security_invoker='true') AS
@@ -6875,8 +7135,9 @@ ALTER TABLE ONLY switchbackfn_employees.reading REPLICA IDENTITY FULL;
 
 CREATE VIEW switchbackfn_employees.record_keys AS
  SELECT "*VALUES*".column1 AS relation,
-    "*VALUES*".column2 AS columns
-   FROM (VALUES ('public.employees'::text,ARRAY['id'::text]), ('public.pay_periods'::text,ARRAY['employee_id'::text])) "*VALUES*";
+    "*VALUES*".column2 AS columns,
+    "*VALUES*".column3 AS parts
+   FROM (VALUES ('public.employees'::text,ARRAY['id'::text],'t."id"'::text), ('public.pay_periods'::text,ARRAY['employee_id'::text],'t."employee_id"'::text)) "*VALUES*";
 
 CREATE TABLE switchbackfn_employees.reminders (
 );
