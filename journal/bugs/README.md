@@ -266,3 +266,26 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A paused router's open transaction held up a handoff for ever](paused-router-held-a-handoff.md) | fixed |
 |  | [A commit that had lost its holder read as absent, and was then applied](orphaned-commit-read-as-absent.md) | fixed |
 |  | [A refusal by OpenSearch was taken for an outage](refusal-taken-for-outage.md) | fixed |
+|  | [A backup made a move's writes dearer, and held up its start](a-backup-slowed-a-move.md) | fixed |
+|  | [A link of one slice never caught up](a-link-of-one-slice-never-caught-up.md) | fixed |
+|  | [A staging copy refused every write](a-staging-copy-refused-writes.md) | fixed |
+|  | [A rule over an added column kept restored rows out](added-rule-kept-rows-out.md) | fixed |
+|  | [Every controller's alarms and metrics froze](alarms-froze.md) | fixed |
+|  | [What a trigger, a sequence or a key does was guessed from its text](behaviour-guessed-from-text.md) | fixed |
+|  | [Wrong clocks ended the window for rollback](clocks-end-the-window.md) | fixed |
+|  | [A dropped column's values came back in a later one of its name](dropped-column-came-back.md) | fixed |
+|  | [A first temporary table was taken for a write of another table](first-temporary-table-taken-for-a-write.md) | fixed |
+|  | [Contract ended foreign keys that nobody had approved](keys-ended-unnamed.md) | fixed |
+|  | [A lazy default was taken for a rewrite](lazy-default-taken-for-a-rewrite.md) | fixed |
+|  | [Statements on mapped tables landed as their sum](mapped-statements-landed-as-their-sum.md) | fixed |
+|  | [A misfit was not compared with rows that hold more than their record](misfit-not-compared-with-untold-rows.md) | fixed |
+|  | [A named role could plant a function that runs as ours](named-role-on-search-path.md) | fixed |
+|  | [A restarted agent suspended an index that was well](new-agent-suspends-an-index.md) | fixed |
+|  | [`start` granted SELECT on unrelated tables](old-rows-looked-new.md) | fixed |
+|  | [A revoked token went on working](revoked-token-went-on.md) | fixed |
+|  | [Flyway's history went stale between `plan` and cutover](schema-history-went-stale.md) | fixed |
+|  | [A change of primary could be missed behind a balancer](search-behind-a-balancer.md) | refused unless declared |
+|  | [Two servers were taken for one database](servers-taken-for-one.md) | fixed |
+|  | [A move's old tables answered privileged roles with stale rows](stale-reads-at-contract.md) | fixed, but for a superuser's `COPY` |
+|  | [A trigger that came during a split was not asked about](trigger-added-outside-the-dataset.md) | fixed |
+|  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed, but for a move that was already cut over |
