@@ -84,6 +84,9 @@ final class Clients implements AutoCloseable {
         leave = LeaveLoad.start(fleet, seeded, seed, 0);
         wallets = WalletLoad.start(fleet, seed);
         searches = SearchLoad.start(fleet, employees, Math.max(5, requestsPerSecond / 25));
+        if (setting.plans().waitWhenDown()) {
+            searches.expectWritesToWait();
+        }
         operators = new ControlLoad(
                 fleet,
                 "notices",
