@@ -25,7 +25,7 @@ Timed one after the other, staging had seemed to save only a fifth. That was the
 | Fold after the swap, from the old layout | The lock's length does not depend on the data. But stale rows stand for a moment, so tables with a unique rule across records are not staged, and keys to other tables wait for the fold. Built. |
 | `COPY` through the agent | 100 MB less WAL a shard, and no less processor time. Not built. |
 
-[staged-copy.patch](staged-copy.patch) has the model with seven mutants, the SQL, the simulator's store, store tests, and a scenario that kills the agents and
+[staged-copy.patch](staged-copy.patch) applies to `8fe98717`. It has the model with seven mutants, the SQL, the simulator's store, store tests, and a scenario that kills the agents and
 the server within each step. Its `bare_tables.sql` knows nothing of records, so a move could use it. A duplicate, a change to the tables, an amendment or
 a reader that stays all leave the work to the guarded copy. The swap shares its lock with attach.
 

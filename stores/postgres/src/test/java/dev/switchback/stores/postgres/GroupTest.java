@@ -31,6 +31,14 @@ class GroupTest {
             INSERT INTO sale SELECT n, date '2024-12-01' + n % 60, n FROM generate_series(1, 3000) n""";
 
     @Test
+    void nullsInATableWithNoKeyDoNotStopContract() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("CREATE TABLE log (what text); INSERT INTO log VALUES (NULL), (NULL)")) {
+            rig.start().fill().cutOver().contract();
+            assertThat(rig.next.getFirst().texts("SELECT count(*) FROM log")).containsExactly("2");
+        }
+    }
+
+    @Test
     void keepsEveryWriteThroughCutoverRollbackAndContract() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SHOP).start()) {
             served(rig, "UPDATE person SET mood = 'glad' WHERE id < 5; DELETE FROM sale WHERE id > 2990");

@@ -246,8 +246,10 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                 strays);
     }
 
+    /** Every row of a group is a record, also one that is known by null values. */
     private static String strays(Blueprint blueprint) {
         return blueprint.tables().stream()
+                .filter(_ -> !blueprint.isOfAGroup())
                 .flatMap(table -> table.key().stream()
                         .map(table.table()::column)
                         .filter(column -> !column.notNull())
