@@ -29,6 +29,10 @@ a note does a scan ask for sources, and only up to the sequence numbers that it 
 
 One large document therefore costs a layout this gain, as does being adopted or built by an earlier release. An outsider's large documents are met by a limit of 8 MB on the page.
 
+## The result
+One run on a quiet machine, with the new throttle and `acknowledge: queued`: verified after 37.1 s, of which the copy took 20.9, at a write p99 of 16.4 ms, and 18.0 in the worst 10 s.
+That is a quarter of the speed of `_reindex` in its earlier run. The default, in which writes wait, has not been timed since, and nor has either change above by itself.
+
 ## Not built
 - **Replicas after the copy.** Until then the loss of one node leaves the new layout red, with no copy to promote, where today the rebuild goes on by itself. Writes that
   are acknowledged meanwhile would also have fewer copies than the plan asks for. A team can have the gain: plan no replicas, and add them before the cutover.
