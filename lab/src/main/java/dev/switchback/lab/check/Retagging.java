@@ -2,6 +2,7 @@ package dev.switchback.lab.check;
 
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Versions;
+import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -58,11 +59,10 @@ public record Retagging(long epoch, long since) {
     private static Map<Long, Long> firstShown(List<Exchange> exchanges) {
         Map<Long, Long> shown = new HashMap<>();
         for (List<Exchange> ofKey : byKey(exchanges)) {
-            Map<Long, Long> firstByCounter = firstByCounter(ofKey);
+            Map<Long, Long> firstTags = firstTags(ofKey);
             ofKey.stream()
                     .filter(exchange -> !exchange.isWrite() && exchange.version() >= Versions.FIRST)
-                    .filter(read -> firstByCounter.getOrDefault(Versions.counter(read.version()), read.version())
-                            < read.version())
+                    .filter(read -> firstTags.getOrDefault(read.version(), read.version()) < read.version())
                     .forEach(read -> shown.merge(Versions.epoch(read.version()), read.done(), Math::min));
         }
         return shown;
@@ -72,12 +72,30 @@ public record Retagging(long epoch, long since) {
         return exchanges.stream().collect(Collectors.groupingBy(Exchange::key)).values();
     }
 
-    private static Map<Long, Long> firstByCounter(List<Exchange> ofKey) {
-        Map<Long, Long> first = new HashMap<>();
+    /**
+     * The first tag of each version that may be another's under a later epoch. A counter begins again once its tombstone has been
+     * collected, so only neighbours count, and neither a write's own version nor one that follows a delete.
+     */
+    private static Map<Long, Long> firstTags(List<Exchange> ofKey) {
+        Map<Long, Kind> written = new HashMap<>();
         ofKey.stream()
+                .filter(exchange -> exchange.isWrite() && exchange.status() / 100 == 2)
+                .forEach(write -> written.put(write.version(), write.kind()));
+        long[] versions = ofKey.stream()
                 .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
                 .filter(version -> version >= Versions.FIRST)
-                .forEach(version -> first.merge(Versions.counter(version), version, Math::min));
+                .distinct()
+                .sorted()
+                .toArray();
+        Map<Long, Long> first = new HashMap<>();
+        for (int i = 1; i < versions.length; i++) {
+            long earlier = versions[i - 1];
+            if (Versions.counter(earlier) == Versions.counter(versions[i])
+                    && !written.containsKey(versions[i])
+                    && written.get(earlier) != Kind.DELETE) {
+                first.put(versions[i], first.getOrDefault(earlier, earlier));
+            }
+        }
         return first;
     }
 
@@ -89,10 +107,10 @@ public record Retagging(long epoch, long since) {
     }
 
     private static List<Exchange> withFirstTags(List<Retagging> retaggings, List<Exchange> ofKey) {
-        Map<Long, Long> firstByCounter = firstByCounter(ofKey);
+        Map<Long, Long> firstTags = firstTags(ofKey);
         LongUnaryOperator first = version -> version >= Versions.FIRST
                         && retaggings.stream().anyMatch(retagging -> retagging.epoch == Versions.epoch(version))
-                ? firstByCounter.getOrDefault(Versions.counter(version), version)
+                ? firstTags.getOrDefault(version, version)
                 : version;
         return ofKey.stream().map(exchange -> exchange.withVersions(first)).toList();
     }

@@ -42,6 +42,18 @@ class RetaggingTest {
                 .isEmpty();
     }
 
+    @Test
+    void aCounterThatBeginsAgainAfterADeleteIsNoRetagging() {
+        List<Exchange> history = List.of(
+                WRITE,
+                exchange(Kind.DELETE, Exchange.ALWAYS, 50, 204, Versions.of(1, 2), 0),
+                exchange(Kind.PUT, Exchange.ALWAYS, 150, 201, Versions.of(5, 1), Story.content(3)),
+                read(5, 1, Story.content(3)));
+
+        assertThat(Retagging.after(List.of(100L), history)).isEmpty();
+        assertThat(Retagging.takeOut(AT_EPOCH_5, history)).isEqualTo(history);
+    }
+
     private static List<Violation> violations(List<Retagging> retaggings, Exchange later) {
         return Register.check(1, Story.content(1), Retagging.takeOut(retaggings, List.of(WRITE, later)), List.of());
     }
