@@ -12,7 +12,7 @@ Worst first.
 
 | Check | What it lost | To mend it |
 |---|---|---|
-| Torture, an index with one layout | `SearchLoad` now searches before it reads such an index, and that search drains the queue. This is right only where no write waits. The scenarios turn it off under `when_down: wait`, and torture does not. So for two seeds in three, `TortureIT`'s among them, a write that is acknowledged too early goes unseen there. | Have `Clients` call `expectWritesToWait` for those plans. |
+| Torture, an index with one layout | `SearchLoad` now searches before it reads such an index, and that search drains the queue. This is right only where no write waits. The scenarios turn it off under `when_down: wait`, and torture did not. So for two seeds in three, `TortureIT`'s among them, a write that was acknowledged too early would have gone unseen there. | Mended in `ae7ca7da`. Earlier runs did not check it. |
 | `ThrottleTest.stallsThatTheCopyCausesAreSpreadOverEnoughWrites` | `PaceTest` held each of twelve windows. Its heir first held the worst window, and since `5551d3ad` leaves out the last, partial one. The benchmark's `p99_held` counts those writes, so this excuses [a real miss](second-throttle.md#what-is-left). | Spread a window's slow writes, and assert `worstWindow` again. |
 | `SearchLoad.drain` | If its one search fails, a queued rebuild's layouts owe no write at all, and nothing says so. A lone layout then owes those before its last answered search. That holds for the final reading too. | Repeat the search at the final reading, and fail if none is answered. |
 | `neverLearnsToExcuseWritesThatTakeSeconds` | It held a shard under 0.16 of a stream, and required the reason and the return to full speed. Its heir allows an agent one stream, and checks only the whole time. | Assert the reason, and a recovery. |
@@ -20,6 +20,7 @@ Worst first.
 | `SharedPaceTest` | It had 64 shards on one agent. `ThrottleTest` has at most four on one, and with 16 in all it does not check the worst shard. The one run of `peak`, on 64 shards, failed. | A case of that size. |
 | `doesNotBlameItsOwnSlowWritesOnAColdStart` | No heir has slow writes that begin with the copy and then end. | Add that to `Conditions`. |
 | `writesThatTheAgentNeverSeesAreHeldToo` | `5551d3ad` made the product weigh a probe by 1.5, and the model's probe 0.7 of a write. So the test cannot show that 1.5 is right. | Only `bin/bench split --load sql` can. Its worst shard had 43 ms. |
+| `SearchLifecycleIT`, `IndexesTest` | They rightly no longer expect every move of an indexed dataset to be refused. But no test now has the three refusals of a move with `dataset_indexed`. The one for `when_down: wait` alone keeps that plan's promise. | A case of each in `IndexesTest`. |
 | `SimulationTest` | The rare branches had to come in 200 seeds and one chosen seed, and now in up to 2,000. Every branch is still required and every seed must pass, so no promise is checked less. But a branch may become ten times rarer unnoticed. | Accepted. |
 | Torture, the wallets | Half of the seeds now move them as a group, so half as many runs have records with further tables there. `TortureIT`'s seed is as before, and so tries no group. | Accepted. |
 | `SearchTest` | It ignores a request's new field `sent`, on which a bookmark's safety rests. `SearchesTest` covers only the agent's half. | Assert that `sent` comes after an earlier write's bookmark. |
@@ -32,7 +33,7 @@ Worst first.
 | `search.pml` | `P1` is skipped under `PLAIN_SQL` with `SUSPECT`, which only the new row `search-queued-suspend` combines. |
 | `commit.pml`, `spec/rows`, `mutants.yaml` | Assertions and rows were only added. Four mutants follow their code to its new place or name. |
 | `VitalsTest` | Three tests now have the store answer once before its silence. Two new ones hold the first call's longer limit. |
-| `IndexesTest` | An indexed dataset may move. A move beside a build is still refused. |
+| `Retagging`, changed after [a torture run failed](bugs/checker-took-a-new-counter-for-a-tag.md) | The checker was wrong. Any two versions that it now takes for one, it took for one before, so it excuses less. A counter may begin again under a later epoch. |
 | `RestoreAtTheEndOfAMoveTest` | A survivor that stayed closed must now get its writes. Both ways of staying closed keep a test. |
 | `AmendTest` | A dropped key no longer holds up an upgrade. A dropped column does, and has the test. |
 | `IndexCourierTest` | It expects a misfit to land where it expected none. |
