@@ -25,7 +25,7 @@ record MemoryMirror(MemoryServer server) implements Mirror {
         }
         List<Integer> keys = keys(range, Pass.COPY, size);
         keys.forEach(key -> server.storeOrKeepAsMisfit(split().rows, key, server.disk.rows.get(key)));
-        range.copy.advance(keys.isEmpty() ? range.copy.reached : keys.getLast(), keys.size() < size, keys.size());
+        advance(range, Pass.COPY, keys, size);
         return keys.size();
     }
 
@@ -65,7 +65,7 @@ record MemoryMirror(MemoryServer server) implements Mirror {
                     key,
                     Objects.equals(mirrored, server.disk.rows.get(key)) ? null : "differs");
         }
-        range.verify.advance(keys.size() == size ? keys.getLast() : range.upto, keys.size() < size, keys.size());
+        advance(range, Pass.VERIFY, keys, size);
         return keys.size();
     }
 
@@ -84,6 +84,11 @@ record MemoryMirror(MemoryServer server) implements Mirror {
         boolean differs = !Objects.equals(mirrored.get(id), server.disk.rows.get(id));
         split().progress.verdictVoid |= differs;
         return Optional.of(new ShadowRead(differs, Duration.ZERO, Duration.ZERO));
+    }
+
+    private static void advance(Progress.Range range, Pass pass, List<Integer> keys, int size) {
+        Integer ends = keys.size() == size ? keys.getLast() : range.upto;
+        range.cursor(pass).advance(ends, Objects.equals(ends, range.upto), keys.size());
     }
 
     private Progress.Range firstUnfinished(Pass pass) {
