@@ -19,7 +19,8 @@ final class Stored {
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
     private static final Pattern OF_FORMAT_6 =
-            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true|\"acknowledge\":\"queued\"");
+            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true|\"acknowledge\":\"queued\""
+                    + "|\"source\":\"group\"");
 
     private Stored() {}
 

@@ -21,6 +21,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.net.URI;
@@ -101,6 +102,11 @@ class StoredTest {
                 "SELECT",
                 whenDown,
                 Acknowledge.INDEXED);
+    }
+
+    @Test
+    void aGroupIsOfTheFormatThatKnowsIt() {
+        assertThat(formatOf(TableSpec.EVERY_TABLE)).isEqualTo(6);
     }
 
     private static int formatOf(Object content) {

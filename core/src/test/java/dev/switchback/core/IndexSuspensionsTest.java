@@ -18,6 +18,7 @@ import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.search.Acknowledge;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +190,11 @@ class IndexSuspensionsTest {
         world.run(CUTOVER).settle().run(VERIFY).settle().run(APPROVE).rules.pass(Scenario.WINDOW);
         lose(world.run(CONTRACT).settle(), world.newest());
         assertThat(world.rules.actions()).doesNotContain("suspend");
+
+        world.run(new Command.DefineStore(new StoreSpec("other", List.of("postgresql://d/db"))));
+        assertThat(world.rules.refusal(Scenario.start("move", "other", Scenario.WINDOW)))
+                .as("in a move no write would wait")
+                .containsExactly("dataset_indexed");
     }
 
     private static void lose(IndexScenario world, LayoutId layout) {
