@@ -28,6 +28,9 @@ The first design closed the old search fence and opened the new one, as a switch
 | On a conflict in the index, a shard gives its record a higher version. A restored old store would do that for a write that it had lost, and the readmit would then overwrite the new store's only copy. | In a move the record is resent by its authority, which raises the version in both stores, and only if the document is of an earlier epoch. At the same epoch the other store has merely sent it first. |
 | A restored shard counts as admitted when its readmit begins, before it has been given the other store's writes. | The index is caught up only once no link is reconciling. |
 | The index's ticket for the SQL port names a shard, which an agent would take for a link. | There is none in a move. |
+| A shard goes on giving out that ticket from `start` until the move has reached it. Agents took it for an ended move's, and one session's commits got `08007` 15 times running. | The ticket says that it is an index's, and one from before the move is settled at once. |
+| An old shard died just after contract was committed. The other shards' links waited for the succession for ever, so `--leave-old-store` was refused. | The succession is given up once an old shard is out of reach. Its restart would have meant a comparison anyway. |
+| A key that was deleted before the move and written again after cutover was missing from searches. Low keys did not show it: the copy carries tombstones only up to the last record. Past that the new store used the tombstone's counter again, and the feed's trigger compares counters alone. | A landing posts such a record itself. Replacing the trigger would have locked writers out in an upgrade. |
 | A move's sweep could collect a tombstone that the index still needs. | It collects none on a store that feeds an index. |
 
 ## Not built

@@ -194,6 +194,10 @@ final class Shards implements AutoCloseable {
         }
         List<Epoch> epochs = request.part().epochs();
         if (dataset.orders().shapedAt().isAfter(epochs.stream().reduce(Epoch.NONE, Epoch::max))) {
+            if (request.part().ofIndex()) {
+                // A move has begun that had yet to reach the shard, and in a move no write waits for an index.
+                return CompletableFuture.completedFuture(new DataReply.Served(List.of()));
+            }
             return CompletableFuture.completedFuture(
                     request.transaction() == 0
                             ? DataReply.failed(409, "stale_read", "its move has ended")

@@ -91,10 +91,22 @@ final class IndexSuccession {
     /** Nobody catches a layout up with the old store any more. */
     private boolean isBehindInOld(IndexLayout layout) {
         return heir.orders().suspends(layout.id())
+                || predecessor.sources().ask(layout.id(), false).join().silent().stream()
+                        .anyMatch(shard -> isOutOfReach(shard, layout))
                 || !predecessor.feed(0).fence().open()
                 || predecessor.sources().changed(layout.id()).join().stream()
                         .anyMatch(shard -> hasChanged(shard, layout))
                 || !IndexTrust.isRecorded(predecessor, layout, heir.store().runs(layout));
+    }
+
+    /** It may be gone for good, and the other shards' links must contract before it can be left behind. */
+    private boolean isOutOfReach(int oldShard, IndexLayout layout) {
+        try {
+            predecessor.feed(oldShard).source(layout.id()).unchanged();
+            return false;
+        } catch (StoreException failure) {
+            return failure.kind() == StoreException.Kind.UNREACHABLE;
+        }
     }
 
     /** It keeps a state whose change can have altered no document, as the watch of the old store would have. */

@@ -97,15 +97,8 @@ class SearchMoveIT extends SearchScenario {
         buildIndex();
         start("--wait");
         run("cutover");
-        verifyAndApprove();
-        awaitContractAllowed();
         SqlSession hold = session(Side.NEW);
-        hold.run("BEGIN; LOCK switchback_employees.versions IN ROW EXCLUSIVE MODE");
-        CompletableFuture<Void> contract = inBackground(() -> run("contract", "--yes"));
-        await(
-                "the index waits",
-                () -> operator.status(INDEX).waiting().toString().contains("pid " + hold.pid()));
-        awaitWaitingFor("has yet to take over the index");
+        CompletableFuture<Void> contract = contractUntilTheIndexWaitsFor(hold);
         expectFound("by the old store");
 
         cluster.kill(SERVER);
@@ -116,6 +109,72 @@ class SearchMoveIT extends SearchScenario {
 
         assertThat(firstNameFound()).containsExactly("unseen");
         expectRecordsIn(first);
+    }
+
+    @Test
+    void theLastKeyDeletedBeforeTheMoveIsFoundOnceItIsWrittenAgain() {
+        buildIndex();
+        // The copy ends at the last record, so the new store never hears of this key, and uses its counter again.
+        long id = Long.parseLong(session(0).text("SELECT max(id) FROM employees"));
+        session(0).run("DELETE FROM employees WHERE id = " + id);
+        start("--wait");
+        run("cutover");
+
+        records.put(id, named("back")).expect(201);
+
+        assertThat(Searches.names(searches.firstAnswer("", Searches.byId(id)))).containsExactly("back");
+    }
+
+    @Test
+    void thePortAcknowledgesWritesOfAShardThatTheMoveHasYetToReach() {
+        buildIndex();
+        SqlSession port =
+                closedAtTheEnd(new SqlSession(Shards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS)));
+        SqlSession hold = session((int) (ANN % Cluster.SHARDS));
+        hold.run("BEGIN; LOCK employees IN ROW EXCLUSIVE MODE");
+        start();
+        awaitWaitingFor("pid " + hold.pid());
+
+        port.run(insert(ANN, "[]") + "; UPDATE employees SET name = 'by SQL' WHERE id = " + ANN);
+
+        assertThat(firstNameFound()).containsExactly("by SQL");
+    }
+
+    @Test
+    void aContractCanLeaveAnOldShardThatDiesBeforeTheIndexHasFollowed() {
+        buildIndex();
+        start("--wait");
+        run("cutover");
+        SqlSession hold = session(Side.NEW);
+        CompletableFuture<Void> contract = contractUntilTheIndexWaitsFor(hold);
+        expectFound("by the old store");
+
+        cluster.kill("main-0");
+        hold.close();
+        await(
+                "the other links have contracted",
+                () -> operator.attempt("contract", migration, "--yes", "--leave-old-store")
+                                .exitCode()
+                        == 0);
+        contract.join();
+
+        assertThat(firstNameFound()).containsExactly("by the old store");
+        await("a write is acknowledged", () -> records.put(ANN, named("alone")).status() == 200);
+        assertThat(firstNameFound()).containsExactly("alone");
+        // The clean-up needs every server.
+        cluster.restartWhatIsDown();
+    }
+
+    private CompletableFuture<Void> contractUntilTheIndexWaitsFor(SqlSession hold) {
+        verifyAndApprove();
+        awaitContractAllowed();
+        hold.run("BEGIN; LOCK switchback_employees.versions IN ROW EXCLUSIVE MODE");
+        CompletableFuture<Void> contract = inBackground(() -> run("contract", "--yes"));
+        await(
+                "the index waits",
+                () -> operator.status(INDEX).waiting().toString().contains("pid " + hold.pid()));
+        awaitWaitingFor("has yet to take over the index");
+        return contract;
     }
 
     /** A busy machine may have had it suspended, and it must then be compared. */

@@ -21,6 +21,11 @@ public record SqlTicket(LayoutId layout, List<Part> parts) {
      * One link.
      *
      * @param epochs one for each slice; 0 for a slice that is not this server's to serve
+     * @param ofIndex it is of a shard that is in no move, whose only other copies are search indexes
      */
-    public record Part(int shard, List<Epoch> epochs) {}
+    public record Part(int shard, List<Epoch> epochs, boolean ofIndex) {
+        public Part(int shard, List<Epoch> epochs) {
+            this(shard, epochs, false);
+        }
+    }
 }

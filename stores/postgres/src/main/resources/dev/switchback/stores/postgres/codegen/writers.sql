@@ -46,7 +46,7 @@ CREATE FUNCTION ${code}.tell_port_of_index() RETURNS boolean LANGUAGE plpgsql SE
 BEGIN
   -- In a move no write waits for an index.
   IF to_regnamespace(${moveName}) IS NULL THEN
-    PERFORM ${code}.tell_port(${feed}.ticket()::json);
+    PERFORM ${code}.tell_port(jsonb_set(${feed}.ticket()::jsonb, '{parts,0,of_index}', 'true')::json);
   END IF;
   RETURN set_config(${toldOfIndex}, 'on', true) IS NOT NULL;
 END $switchback$;

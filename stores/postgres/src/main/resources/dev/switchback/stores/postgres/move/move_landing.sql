@@ -37,6 +37,13 @@ CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS integer LANG
 DECLARE
   _raised integer;
 BEGIN
+  -- A store that has no tombstone of a key may use its counter again, and an index's trigger looks at nothing else.
+  IF to_regnamespace(${feedName}) IS NOT NULL THEN
+    INSERT INTO ${feed}.outbox
+    SELECT l.layout, k.* FROM (SELECT (key).*, epoch, counter FROM unnest(_items)) k, ${feed}.layouts l
+    WHERE EXISTS (SELECT FROM ${state}.versions t
+                  WHERE ${versionMatches} AND t.counter = k.counter AND t.epoch < k.epoch OFFSET 0);
+  END IF;
   INSERT INTO ${state}.versions AS v SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
   WHERE ${code}.is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
