@@ -3858,7 +3858,7 @@ CREATE FUNCTION switchbackfn_leave_requests.tell_port_of_index() RETURNS boolean
 BEGIN
   -- In a move no write waits for an index.
   IF to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
-    PERFORM "switchbackfn_leave_requests".tell_port("switchbackix_leave_requests".ticket()::json);
+    PERFORM "switchbackfn_leave_requests".tell_port(jsonb_set("switchbackix_leave_requests".ticket()::jsonb, '{parts,0,of_index}', 'true')::json);
   END IF;
   RETURN set_config('switchback.told_of_index_1038803020', 'on', true) IS NOT NULL;
 END $$;
@@ -6043,6 +6043,13 @@ CREATE FUNCTION switchbackfn_leave_requests.set_versions(_items switchbackfn_lea
 DECLARE
   _raised integer;
 BEGIN
+  -- A store that has no tombstone of a key may use its counter again, and an index's trigger looks at nothing else.
+  IF to_regnamespace('"switchbackix_leave_requests"') IS NOT NULL THEN
+    INSERT INTO "switchbackix_leave_requests".outbox
+    SELECT l.layout, k.* FROM (SELECT (key).*, epoch, counter FROM unnest(_items)) k, "switchbackix_leave_requests".layouts l
+    WHERE EXISTS (SELECT FROM "switchback_leave_requests".versions t
+                  WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND t.counter = k.counter AND t.epoch < k.epoch OFFSET 0);
+  END IF;
   INSERT INTO "switchback_leave_requests".versions AS v SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
   ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
   WHERE "switchbackfn_leave_requests".is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);

@@ -2534,7 +2534,7 @@ CREATE FUNCTION switchbackfn_employees.tell_port_of_index() RETURNS boolean
 BEGIN
   -- In a move no write waits for an index.
   IF to_regnamespace('"switchbackmv_employees"') IS NULL THEN
-    PERFORM "switchbackfn_employees".tell_port("switchbackix_employees".ticket()::json);
+    PERFORM "switchbackfn_employees".tell_port(jsonb_set("switchbackix_employees".ticket()::jsonb, '{parts,0,of_index}', 'true')::json);
   END IF;
   RETURN set_config('switchback.told_of_index_490336133', 'on', true) IS NOT NULL;
 END $$;
