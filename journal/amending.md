@@ -5,7 +5,7 @@ A migration's functions were generated once. An altered table was noticed, but t
 again, and a new release's fixes never reached a migration that was running.
 
 ## The decision
-Both are one step, `Refit`: make the functions again, and swap them in under the writers' lock. A comment on their schema says which
+Both are one step, `Regeneration`: make the functions again, and swap them in under the writers' lock. A comment on their schema says which
 release and which amendment they are of, so the record comes and goes with them, a restored disk shows that it is behind, and a look can read it
 on a shard whose functions are the first release's.
 

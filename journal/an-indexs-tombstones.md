@@ -36,7 +36,7 @@ replaced, never restored.
 ## What it assumes
 Every node that our writes enter by is one of the store's URLs, each of which must have heard of the closing. And an old disk brings back the doors of
 its time, until the next collection: a write delayed for that long, of a record that was created after that disk and has been deleted and collected, would land.
-Verification finds the result of either. `spec/search.pml` has no deletes, so this argument and the tests in `DoorsTest` and `SearchRestoreIT` are all the evidence.
+Verification finds the result of either. `spec/search.pml` has no deletes, so this argument and the tests in `WriteAliasesTest` and `SearchRestoreIT` are all the evidence.
 
 ## When
 A real delete makes the next re-check read everything, so a collection waits for 1,000 tombstones and a tenth as many as there are documents. They are

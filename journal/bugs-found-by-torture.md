@@ -80,7 +80,7 @@ the cluster's list. We found it by reading, when we wrote down for each kind of 
 
 ## An amendment that never got its lock
 **Not fixed.** Seed 9761 at `bb839dcb`, in one of its two runs. `amend` of a reshard was accepted, and in the same second `agent-0` crashed with its connections left open.
-For the next 110 s both links' steps on the new store failed in turn with a lock timeout, about every 2 s. A thread dump has one of them in `Refit.prepare`, resolving the
+For the next 110 s both links' steps on the new store failed in turn with a lock timeout, about every 2 s. A thread dump has one of them in `Regeneration.prepare`, resolving the
 layout. The old stores logged no timeouts, and `status` named no transaction in the way. No write was lost.
 
 We did not see who held the lock, because torture keeps no `pg_locks` of a stuck run. That is the first thing to add. Our guess is a session of the dead agent that

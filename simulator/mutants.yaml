@@ -69,7 +69,7 @@
   file: postgres/move/move_landing.sql
   text: '_epoch = _stamp AND NOT _authority'
   replacement: 'true'
-  model: {file: stores/Cargo.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}
+  model: {file: stores/MemoryExport.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}
 - name: run-token
   rule: A fence is valid only in the run that recorded it
   file: postgres/move/move_fences.sql
@@ -93,7 +93,7 @@
   model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
 - name: repair-readmit
   rule: A repair takes nothing from a store that has restarted under it
-  file: agent/move/Drill.java
+  file: agent/move/ChunkDiff.java
   text: 'requireNoReadmit();'
   replacement: ''
   test: simulator FoundSchedulesTest#aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy

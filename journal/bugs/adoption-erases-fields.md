@@ -22,8 +22,8 @@ If another wrote it, and it has an outer field that the new one lacks, it is lef
 Left: a late inner field, which cannot be told from a stale value, and a write between that read and ours. OpenSearch takes no condition beside an external version.
 
 ## Test
-`RehearsalTest.anAdoptionFindsTheStoredFieldsThatItsDocumentsLack`, on a real server, and `IndexRehearsalTest`. They use a result that did not exist
-before, so they could not be run without the fix. The same holds for `RehearsalTest.aFieldThatIsFirstWrittenAfterwardsIsFoundBeforeItsDocumentIsReplaced`
+`ScratchIndexTrialTest.anAdoptionFindsTheStoredFieldsThatItsDocumentsLack`, on a real server, and `IndexRehearsalTest`. They use a result that did not exist
+before, so they could not be run without the fix. The same holds for `ScratchIndexTrialTest.aFieldThatIsFirstWrittenAfterwardsIsFoundBeforeItsDocumentIsReplaced`
 and `IndexCourierTest.untilAnAdoptedIndexServesADocumentThatWouldLoseAFieldIsSparedAndNamed`.
 
 ## Cost

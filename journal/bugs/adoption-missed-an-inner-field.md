@@ -16,7 +16,7 @@ The scan notes up to three documents for each inner field that no sampled record
 Left: the inner fields after the first 1,000 such names, a field whose three documents have no record, and an inner one that is first written after the scan.
 
 ## Test
-`RehearsalTest.andTheInnerFieldsOfDocumentsOutsideItsSample` and `FeedTest.aPlansDocumentsAreMadeForThoseKeysThatHaveRecords`. The older test beside the first shows the miss: with no records to ask, `maker.town` goes unnamed.
+`ScratchIndexTrialTest.andTheInnerFieldsOfDocumentsOutsideItsSample` and `FeedTest.aPlansDocumentsAreMadeForThoseKeysThatHaveRecords`. The older test beside the first shows the miss: with no records to ask, `maker.town` goes unnamed.
 On a fleet with 6,000 records, `plan` refused for one document's field, and accepted once the record had it.
 
 ## Cost

@@ -13,7 +13,7 @@ An independent tester (a model) of the clients.
 2. That block covers an index's aliases. They had been opened before the move that failed.
 
 ## Fix
-1. It is checked as the others are. If it does not fit, it follows with a `Veil`: a filter that shows nothing, fails a search, and keeps the team's filter as its name.
+1. It is checked as the others are. If it does not fit, it follows with a `BlockingFilter`: a filter that shows nothing, fails a search, and keeps the team's filter as its name.
    `status` shows `alias_fails`, and the next cutover puts the filter back. So it goes for a filter that is restored with a lost alias, if the layout refuses it.
 2. That block, or a full disk's, is lifted for the change and set again. Aliases open only [onto a layout that has them](alias-reopens-at-takeover.md).
 

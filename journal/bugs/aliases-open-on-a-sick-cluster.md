@@ -11,7 +11,7 @@ They answered 200 with deleted records, and in the red index with 11 of 19.
 They were shut only while every shard answered, so that a cluster that hangs would hold no switch up. And shutting makes an index, which a full cluster refuses.
 
 ## Fix
-Any reply of the cluster will do, also that a shard is lost. If the index is refused, each alias gets a [`Veil`](aliases-barred-a-rollback.md), which is lifted when they open or move.
+Any reply of the cluster will do, also that a shard is lost. If the index is refused, each alias gets a [`BlockingFilter`](aliases-barred-a-rollback.md), which is lifted when they open or move.
 
 ## Test
 `IndexOutageTest.theyAreShutOnAClusterThatAnswersThatAShardIsLost` and `AliasShutterTest.onAFullDiskTheirFiltersFailAndComeBackAsTheyWere`. Both failed without the fix.

@@ -29,7 +29,7 @@ Still open, by reading:
 - So does a transaction on the new store that removes more than that, if the old store rejects it, since its undoing travels whole. Nothing refuses it beforehand.
 
 ## Test
-`RoomTest`, `ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
+`ByteBudgetTest`, `ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
 `FeedTest.aBatchEndsOnceItsRecordsOrItsDocumentsFillIt`, `IndexCourierTest.aBatchThatWasCutShortIsNotTakenForTheEndOfTheOutbox` and
 `ReadingTest.aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain`. With the bounds taken out, those that assert a size or an early answer failed.
 The last one, and the tests of a catch-up and of a second read, only show that nothing is lost on the new paths; the checks above are what fails without them.

@@ -14,7 +14,7 @@ again for as long as a reader stays, asked nothing about the surviving store.
 
 ## Fix
 The controllers note the least epoch at which a link reported that it served alone (`Leftovers.aloneAt`). While the other store has its tables, a shard whose fences are from
-before that stays closed (`Survivor`), and each try of the drop first asks that of every surviving shard (`SpareRemnant`). `status` gives two ways on: a later disk, or the command that leaves the other store's tables.
+before that stays closed (`Survivor`), and each try of the drop first asks that of every surviving shard (`SpareLeftovers`). `status` gives two ways on: a later disk, or the command that leaves the other store's tables.
 
 At first that was all, and every such restore needed an operator. Now the shard is filled from those tables (`LastWrites`). Reviving the links would have needed a new state in the controllers. It is not needed, since
 neither store serves, and both still have the move's functions. The other store's journal names what changed after the disk's last mark. Those records land in one transaction, which ends with the links alone.

@@ -13,7 +13,7 @@ Each command exited 0, and afterwards a `pg_dump` of every database lacked a com
 - A move's contract took the old store's `repairs`, with a row that a repair had overwritten, or a write that a restored disk had acknowledged.
 
 ## Cause
-The record was taken for all that the tables hold. `Installer.removeExpansion` and `PostgresRemnant` dropped the new layout unseen, and every step that
+The record was taken for all that the tables hold. `Installer.removeExpansion` and `PostgresLeftovers` dropped the new layout unseen, and every step that
 dropped our schema took `repairs` along. `release` did so too, which no check covered.
 
 ## Fix

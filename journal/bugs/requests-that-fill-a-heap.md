@@ -18,7 +18,7 @@ Nothing counted a reply that was made outside a budget, such as a 401 or `/metri
 Still unbounded, by reading and not tried: how many bodies of 8 MiB operators and approvers send to a controller at once, and how many reads a viewer has under way there.
 
 ## Test
-`Http2Test`, `MoveTest.aTicketWithMillionsOfEpochsIsRefusedUnread`, `SearchBodyTest.aBodyIsLookedAtWithoutBeingBuilt`, `TombstonesTest` and `AccessTest`. Each failed without the fix.
+`Http2Test`, `MoveTest.aTicketWithMillionsOfEpochsIsRefusedUnread`, `SearchBodyTest.aBodyIsLookedAtWithoutBeingBuilt`, `TombstoneDocumentsTest` and `AccessTest`. Each failed without the fix.
 
 ## Cost
 A little bookkeeping for each HTTP/2 stream, and a pass over every search's body; not measured. A viewer that tries `approve` is told of the role operator.

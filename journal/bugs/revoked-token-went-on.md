@@ -15,4 +15,4 @@ Passing the whole watch through the agents was rejected too, as it would put eve
 A router whose agents are cut off with it honours the token. It is named, and no rule could reach it without stopping its traffic whenever the controllers are down.
 
 ## Test
-`RollTest.aRouterThatIsCutOffLearnsOfARevocationFromAnAgent` and `ControllerNodeTest.aRevocationIsUnconfirmedUntilEachRouterHasCalledSomeControllerWithIt`.
+`RollMembershipTest.aRouterThatIsCutOffLearnsOfARevocationFromAnAgent` and `ControllerNodeTest.aRevocationIsUnconfirmedUntilEachRouterHasCalledSomeControllerWithIt`.

@@ -12,7 +12,7 @@ On the new store a wrapped transaction waits in `reads_stand`, before its commit
 every server connection. The courier queued behind them until they gave up after 2 s, and the next twenty took their place.
 
 ## Fix
-`Foothold`: behind a pooler, an agent's calls to a new store's outbox end with `COMMIT AND CHAIN`, so the pooler leaves it that server connection. It begins once the new
+`ReservedConnection`: behind a pooler, an agent's calls to a new store's outbox end with `COMMIT AND CHAIN`, so the pooler leaves it that server connection. It begins once the new
 store is built, since the pool may be full by the first write after cutover. The open transaction has no lock and no snapshot. While no write is on its way it goes to the back of the
 pooler's queue once a second, so that a small pool or a `PAUSE` is not starved. Nothing changes in the client, so earlier ones gain too.
 

@@ -11,7 +11,7 @@ A rebuild had filled the disks, and had an alias whose filter reads a field that
 Such an alias is kept on an index that is made for it, and a full cluster makes none.
 
 ## Fix
-The alias then goes to the serving layout under a [`Veil`](aliases-barred-a-rollback.md): it shows nothing, takes no write, and carries its filter. `status` gives that filter with `alias_fails`, as it does for the stable alias.
+The alias then goes to the serving layout under a [`BlockingFilter`](aliases-barred-a-rollback.md): it shows nothing, takes no write, and carries its filter. `status` gives that filter with `alias_fails`, as it does for the stable alias.
 
 ## Test
 `AliasesTest.onAClusterThatMakesNoIndexItIsKeptOnTheServingLayoutAndShowsNothing`, which failed without the fix.

@@ -1,7 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.agent.index.IndexConfirmer;
-import dev.switchback.agent.index.Indexes;
+import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.Ends;
 import dev.switchback.agent.move.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
@@ -13,9 +13,9 @@ import dev.switchback.agent.traffic.Serving;
 import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.ShadowReads;
+import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.agent.worker.ShardTarget;
 import dev.switchback.agent.worker.Signal;
-import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
@@ -92,14 +92,14 @@ final class Shards implements AutoCloseable {
         }
     }
 
-    private record Opened(Workplace workplace, Serving serving, Traffic.Shared shared) {}
+    private record Opened(ShardOrLink shardOrLink, Serving serving, Traffic.Shared shared) {}
 
     private final String agent;
     private final StoreDriver driver;
     private final MeterRegistry metrics;
     private final Signal news;
     private final Predicate<DatasetOrders> stillAdopting;
-    private final Indexes indexes;
+    private final ServedIndexes indexes;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
@@ -122,7 +122,7 @@ final class Shards implements AutoCloseable {
             Signal news,
             Predicate<DatasetOrders> stillAdopting) {
         this.stillAdopting = stillAdopting;
-        this.indexes = new Indexes(agent, driver, search, threads, admission, news, this::resendPast);
+        this.indexes = new ServedIndexes(agent, driver, search, threads, admission, news, this::resendPast);
         this.agent = agent;
         this.driver = driver;
         this.metrics = metrics;
@@ -142,7 +142,7 @@ final class Shards implements AutoCloseable {
         }
     }
 
-    Indexes indexes() {
+    ServedIndexes indexes() {
         return indexes;
     }
 
@@ -303,7 +303,7 @@ final class Shards implements AutoCloseable {
                                 id -> ShardTarget.start(
                                         dataset,
                                         id.shard(),
-                                        store.workplace(),
+                                        store.shardOrLink(),
                                         store.shared().latency(),
                                         store.shared().shadowReads(),
                                         orders -> driver.watch(orders, id.shard()),
@@ -323,7 +323,8 @@ final class Shards implements AutoCloseable {
             return false;
         }
         try {
-            Workplace.Sighting seen = open(dataset, trial.shard()).workplace().look(dataset.orders());
+            ShardOrLink.Sighting seen =
+                    open(dataset, trial.shard()).shardOrLink().look(dataset.orders());
             return seen.look().isPresent() || seen.waiting() == null;
         } catch (StoreException | ProblemException outOfReach) {
             return false;
@@ -350,7 +351,7 @@ final class Shards implements AutoCloseable {
         SliceId slice = orders.slicing().sliceOf(key);
         if (dataset != null
                 && dataset.orders().shapedAt().equals(orders.shapedAt())
-                && open(dataset, slice.shard()).workplace() instanceof LinkWork link) {
+                && open(dataset, slice.shard()).shardOrLink() instanceof LinkWork link) {
             return link.ends().resendPast(key, slice.bucket(), past.epoch());
         }
         throw StoreException.notReady("the move has ended");

@@ -1,21 +1,21 @@
 package dev.switchback.agent;
 
-import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.PatientStep;
+import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.agent.worker.Sweep;
-import dev.switchback.agent.worker.Workplace;
+import dev.switchback.agent.worker.WorkerLoops;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MoveFacts;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
-import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -30,12 +30,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An ordinary shard. After a move it also clears its share of the other store. */
-public final class WholeShard implements Workplace {
+public final class WholeShard implements ShardOrLink {
 
     private final String name;
     private final int index;
     private final Shard shard;
-    private final BiFunction<DatasetOrders, Integer, Remnant> remnants;
+    private final BiFunction<DatasetOrders, Integer, MoveLeftovers> remnants;
     private final Predicate<DatasetOrders> stillAdopting;
     private final Supplier<Optional<Blocker>> refusedWrites;
     private final MisfitRetry misfits;
@@ -50,7 +50,7 @@ public final class WholeShard implements Workplace {
             DatasetOrders orders,
             int index,
             Shard shard,
-            BiFunction<DatasetOrders, Integer, Remnant> remnants,
+            BiFunction<DatasetOrders, Integer, MoveLeftovers> remnants,
             Predicate<DatasetOrders> stillAdopting,
             Supplier<Optional<Blocker>> refusedWrites) {
         this.stillAdopting = stillAdopting;
@@ -119,9 +119,10 @@ public final class WholeShard implements Workplace {
         for (int other = index;
                 other < leftovers.store().shards().size();
                 other += orders.shards().size()) {
-            Remnant remnant = remnants.apply(orders, other);
+            MoveLeftovers moveLeftovers = remnants.apply(orders, other);
             try {
-                new PatientStep(remnant, waiting, wanted, () -> latestOrders.allowCancelling()).run(remnant::remove);
+                new PatientStep(moveLeftovers, waiting, wanted, () -> latestOrders.allowCancelling())
+                        .run(moveLeftovers::remove);
             } catch (StoreException e) {
                 throw e.about(leftovers.store().shardName(other));
             }
@@ -138,7 +139,7 @@ public final class WholeShard implements Workplace {
 
     @Override
     public Duration tendInterval() {
-        return changing || sweep.isUnderWay() ? AgentReport.INTERVAL : Chores.UNTIL_A_LOOK;
+        return changing || sweep.isUnderWay() ? AgentReport.INTERVAL : WorkerLoops.UNTIL_A_LOOK;
     }
 
     @Override
@@ -157,12 +158,12 @@ public final class WholeShard implements Workplace {
     }
 
     @Override
-    public List<Holder> stillRunning(List<Holder> holders) {
+    public List<LockHolder> stillRunning(List<LockHolder> holders) {
         return shard.stillRunning(holders);
     }
 
     @Override
-    public void cancel(Holder holder) {
+    public void cancel(LockHolder holder) {
         shard.cancel(holder);
     }
 }

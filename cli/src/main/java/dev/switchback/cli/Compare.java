@@ -58,7 +58,7 @@ final class Compare extends Verb {
         String old = index.layouts().getFirst().name();
         String rebuilt = index.layouts().getLast().name();
         List<Comparison> compared = new ArrayList<>();
-        try (Searches searches = new Searches(
+        try (RoutedSearches searches = new RoutedSearches(
                 controllers().status().routers(), root().cluster().token(), root().trust(), index.name())) {
             for (QueryFile.Query query : queries) {
                 output().progress("comparing", "comparing " + (compared.size() + 1) + " of " + queries.size());

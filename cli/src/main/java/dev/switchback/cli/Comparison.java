@@ -129,13 +129,14 @@ record Comparison(
             return name + ": failed\n" + outcome("old", old) + outcome("new", rebuilt);
         }
         if (verdict == Verdict.SAME) {
-            return name + ": same, " + Figures.counted(old.total(), "hit") + "\n";
+            return name + ": same, " + ReadableNumbers.counted(old.total(), "hit") + "\n";
         }
         if (verdict == Verdict.TIES_DIFFER) {
-            return name + ": " + Figures.counted(old.total(), "hit")
+            return name + ": " + ReadableNumbers.counted(old.total(), "hit")
                     + " in both; the top ones differ only among ties, so sort them or raise --top\n";
         }
-        return name + ": " + Figures.counted(old.total(), "hit") + " in old, " + Figures.count(rebuilt.total())
+        return name + ": " + ReadableNumbers.counted(old.total(), "hit") + " in old, "
+                + ReadableNumbers.count(rebuilt.total())
                 + " in new\n"
                 + row("only in old", onlyOld.stream().map(Comparison::text))
                 + row("only in new", onlyNew.stream().map(Comparison::text))
@@ -159,7 +160,9 @@ record Comparison(
     }
 
     private static String outcome(String side, Answer answer) {
-        return row(side, Stream.of(Objects.requireNonNullElse(answer.error(), Figures.counted(answer.total(), "hit"))));
+        return row(
+                side,
+                Stream.of(Objects.requireNonNullElse(answer.error(), ReadableNumbers.counted(answer.total(), "hit"))));
     }
 
     private static String row(String label, Stream<String> items) {

@@ -33,7 +33,7 @@ final class ControllerVerbs extends Verb {
     @Override
     ExitCode run() {
         Members members = controllers().get(Members.PATH, Members.class);
-        Table table = new Table("CONTROLLER", "RAFT ADDRESS", "ROLE");
+        TextTable table = new TextTable("CONTROLLER", "RAFT ADDRESS", "ROLE");
         members.controllers()
                 .forEach(member -> table.row(member.name(), member.address(), StatusText.word(member.role())));
         output().result(

@@ -34,7 +34,7 @@ final class Controllers {
 
     private final ApiClient api;
     private final List<URI> addresses;
-    private final Surroundings.Patience patience;
+    private final ProcessContext.Patience patience;
 
     Controllers(Switchback root) {
         this.addresses = root.cluster().controllers();

@@ -77,8 +77,8 @@ final class Doctor extends Verb {
         long failures = count(findings, Level.FAILURE);
         long warnings = count(findings, Level.WARNING);
         output().result(
-                        () -> text(findings) + Figures.counted(failures, "failure") + ", "
-                                + Figures.counted(warnings, "warning"),
+                        () -> text(findings) + ReadableNumbers.counted(failures, "failure") + ", "
+                                + ReadableNumbers.counted(warnings, "warning"),
                         Map.of("failures", failures, "warnings", warnings),
                         new Checkup(findings));
         return failures > 0 || (strict && warnings > 0) ? ExitCode.REFUSED : ExitCode.DONE;
@@ -117,7 +117,7 @@ final class Doctor extends Verb {
     }
 
     private static String text(List<Finding> findings) {
-        Table table = new Table("RESULT", "SUBJECT", "FINDING");
+        TextTable table = new TextTable("RESULT", "SUBJECT", "FINDING");
         for (Finding finding : findings) {
             table.row(StatusText.word(finding.level()), finding.subject(), finding.message());
             if (!finding.fix().isEmpty()) {

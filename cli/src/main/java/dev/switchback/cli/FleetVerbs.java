@@ -72,9 +72,9 @@ final class FleetVerbs {
             boolean fits = existing.map(spec::equals).orElse(true);
             if (dryRun && fits) {
                 String message = "would start " + (existing.isPresent() ? "whatever is down of the" : "a new")
-                        + " fleet in " + dir() + ", with " + Figures.counted(spec.shards(), "shard") + ", "
+                        + " fleet in " + dir() + ", with " + ReadableNumbers.counted(spec.shards(), "shard") + ", "
                         + spec.describeSearch()
-                        + Figures.counted(spec.routers(), "router") + " and " + spec.agents() + " agents";
+                        + ReadableNumbers.counted(spec.routers(), "router") + " and " + spec.agents() + " agents";
                 output().outcome(
                                 true,
                                 message,
@@ -105,7 +105,7 @@ final class FleetVerbs {
         }
 
         private String describe(FleetInfo fleet) {
-            Table table = new Table("NODE", "ADDRESS");
+            TextTable table = new TextTable("NODE", "ADDRESS");
             fleet.stores().forEach((store, urls) -> rows(table, store, urls));
             if (fleet.searchNodes().size() == 1) {
                 table.row("search", fleet.searchNodes().getFirst());
@@ -125,7 +125,7 @@ final class FleetVerbs {
                     + fleet.tokenFile() + "\nnext: switchback --dir " + dir() + " adopt FILE";
         }
 
-        private static void rows(Table table, String kind, List<String> addresses) {
+        private static void rows(TextTable table, String kind, List<String> addresses) {
             for (int index = 0; index < addresses.size(); index++) {
                 table.row(kind + "-" + index, addresses.get(index));
             }

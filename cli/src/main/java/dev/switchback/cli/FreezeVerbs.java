@@ -21,7 +21,7 @@ final class FreezeVerbs extends Verb {
     }
 
     private static String table(Freeze.Listing listing) {
-        Table table = new Table("FREEZE", "EVERY", "FROM", "UNTIL", "ZONE", "STATE");
+        TextTable table = new TextTable("FREEZE", "EVERY", "FROM", "UNTIL", "ZONE", "STATE");
         for (Freeze.Occurrence next : listing.freezes()) {
             Freeze window = next.window();
             table.row(

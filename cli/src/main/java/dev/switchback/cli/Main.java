@@ -30,23 +30,24 @@ public final class Main {
         preload(Json.class);
         int exitCode = run(
                 args,
-                new Surroundings(
+                new ProcessContext(
                         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)),
                         new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                         new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                         System.getenv(),
                         isTerminal(),
-                        Surroundings.Patience.DEFAULT));
+                        ProcessContext.Patience.DEFAULT));
         System.exit(exitCode);
     }
 
     /** Runs one command inside the caller's process, with no input, and returns its exit code. */
     public static int run(String[] args, PrintWriter out, PrintWriter err) {
         BufferedReader noInput = new BufferedReader(Reader.nullReader());
-        return run(args, new Surroundings(noInput, out, err, System.getenv(), false, Surroundings.Patience.DEFAULT));
+        return run(
+                args, new ProcessContext(noInput, out, err, System.getenv(), false, ProcessContext.Patience.DEFAULT));
     }
 
-    static int run(String[] args, Surroundings surroundings) {
+    static int run(String[] args, ProcessContext surroundings) {
         Output output = new Output(surroundings, Switchback.asksForJson(args, surroundings));
         CommandLine commandLine = new CommandLine(new Switchback(surroundings, output))
                 .setOut(surroundings.out())

@@ -21,7 +21,7 @@ final class MisfitText {
     private MisfitText() {}
 
     static String table(Misfits found) {
-        Table table = new Table("KEY", "SHARD", "REASON");
+        TextTable table = new TextTable("KEY", "SHARD", "REASON");
         found.misfits().forEach(each -> table.row(each.key(), each.shard(), each.reason()));
         return table.toString();
     }

@@ -24,7 +24,7 @@ final class Output {
     private String lastStage = "";
     private Deadline nextProgressLine = Deadline.after(Duration.ZERO);
 
-    Output(Surroundings surroundings, boolean json) {
+    Output(ProcessContext surroundings, boolean json) {
         this.out = surroundings.out();
         this.err = surroundings.err();
         this.terminal = surroundings.terminal();

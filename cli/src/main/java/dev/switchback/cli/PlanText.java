@@ -34,7 +34,7 @@ final class PlanText {
     /** Without the steps, whose SQL is a whole schema. */
     static String ofDraft(Plan plan, PlanPreview preview) {
         return "store " + plan.store() + " can take " + plan.dataset() + ", with about "
-                + Figures.count(preview.records()) + " rows\n" + remarks(preview);
+                + ReadableNumbers.count(preview.records()) + " rows\n" + remarks(preview);
     }
 
     private static String window(Duration length) {
@@ -52,9 +52,9 @@ final class PlanText {
             }
             step.sql().forEach(sql -> text.append(statement(sql).indent(7)));
         }
-        text.append("\nrecords  about " + Figures.count(preview.records()) + ", of which "
-                + Figures.count(preview.sampledRecords()) + " were tried\n");
-        text.append("disk     about " + Figures.bytes(preview.estimatedBytes()) + " more\n");
+        text.append("\nrecords  about " + ReadableNumbers.count(preview.records()) + ", of which "
+                + ReadableNumbers.count(preview.sampledRecords()) + " were tried\n");
+        text.append("disk     about " + ReadableNumbers.bytes(preview.estimatedBytes()) + " more\n");
         text.append("time     about " + Durations.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
                 + " until verified\n");
         return text + terms + remarks(preview);

@@ -1,6 +1,6 @@
 package dev.switchback.cli;
 
-import dev.switchback.cli.files.ShardUrl;
+import dev.switchback.cli.files.RedactedUrl;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
@@ -23,9 +23,9 @@ final class Readdress extends ChangingVerb {
 
     @Override
     Command command() {
-        ShardUrl parsed;
+        RedactedUrl parsed;
         try {
-            parsed = ShardUrl.parse(url);
+            parsed = RedactedUrl.parse(url);
         } catch (IllegalArgumentException unreadable) {
             throw misuse(String.valueOf(unreadable.getMessage()));
         }

@@ -157,7 +157,7 @@ final class ReadingVerbs {
         @Override
         ExitCode run() {
             if (watch) {
-                Watch.run(output(), this::read);
+                StatusWatch.run(output(), this::read);
             } else {
                 StatusView view = read();
                 output().result(view::text, view.parts().toArray());
@@ -189,7 +189,7 @@ final class ReadingVerbs {
         }
 
         private static String table(History history) {
-            Table table = new Table("#", "TIME", "ACTOR", "ACTION", "SUBJECT", "EPOCH", "DETAIL");
+            TextTable table = new TextTable("#", "TIME", "ACTOR", "ACTION", "SUBJECT", "EPOCH", "DETAIL");
             for (History.Entry entry : history.entries()) {
                 table.row(
                         entry.number(),

@@ -37,7 +37,7 @@ final class StatusText {
             parts.add("paused");
         } else if (status.busy()) {
             if (status.recordsPerSecond() > 0) {
-                parts.add(Figures.rate(status.recordsPerSecond()));
+                parts.add(ReadableNumbers.rate(status.recordsPerSecond()));
             }
             if (status.etaSeconds() != null) {
                 parts.add("ETA " + Durations.brief(Duration.ofSeconds(status.etaSeconds())));
@@ -130,11 +130,11 @@ final class StatusText {
 
     static String throttle(Throttle throttle) {
         return "write p99 target "
-                + (throttle.targetP99Millis() == 0 ? "off" : Figures.plain(throttle.targetP99Millis()) + " ms")
+                + (throttle.targetP99Millis() == 0 ? "off" : ReadableNumbers.plain(throttle.targetP99Millis()) + " ms")
                 + "  max rate "
                 + (throttle.maxRecordsPerSecond() == 0
                         ? "unlimited"
-                        : Figures.count(throttle.maxRecordsPerSecond()) + "/s");
+                        : ReadableNumbers.count(throttle.maxRecordsPerSecond()) + "/s");
     }
 
     static String blockers(String label, List<Blocker> blockers) {
@@ -152,8 +152,9 @@ final class StatusText {
     }
 
     private static String shadowReads(ShadowFigures shadow) {
-        return "shadow reads " + Figures.count(shadow.reads()) + "  differences " + Figures.count(shadow.differences())
-                + "  old " + latency(shadow.oldLayout()) + "  new " + latency(shadow.newLayout()) + "\n";
+        return "shadow reads " + ReadableNumbers.count(shadow.reads()) + "  differences "
+                + ReadableNumbers.count(shadow.differences()) + "  old " + latency(shadow.oldLayout()) + "  new "
+                + latency(shadow.newLayout()) + "\n";
     }
 
     private static String latency(ShadowFigures.Latency latency) {
@@ -166,7 +167,7 @@ final class StatusText {
                 status.name(),
                 word(status.stage()) + (status.busy() ? " (changing)" : ""),
                 "store " + status.store(),
-                Figures.counted(status.shards(), "shard"),
+                ReadableNumbers.counted(status.shards(), "shard"),
                 "layout " + status.layout(),
                 "epoch " + status.epoch());
     }
@@ -190,15 +191,15 @@ final class StatusText {
     }
 
     private static String phase(MigrationStatus status) {
-        String verifying = Figures.percentSoFar(status.verifiedRecords(), status.totalRecords());
+        String verifying = ReadableNumbers.percentSoFar(status.verifiedRecords(), status.totalRecords());
         return word(status.phase())
                 + switch (status.phase()) {
-                    case BACKFILL -> " " + Figures.percentSoFar(status.copiedRecords(), status.totalRecords());
+                    case BACKFILL -> " " + ReadableNumbers.percentSoFar(status.copiedRecords(), status.totalRecords());
                     case VERIFY -> status.busy() || status.paused() ? " " + verifying : " stopped";
-                    case VERIFIED -> " " + Figures.counted(status.verifiedRecords(), "record");
+                    case VERIFIED -> " " + ReadableNumbers.counted(status.verifiedRecords(), "record");
                     case SERVING ->
                         status.verifiedRecords() > 0 && status.blockers().isEmpty()
-                                ? ", " + Figures.counted(status.verifiedRecords(), "record") + " verified"
+                                ? ", " + ReadableNumbers.counted(status.verifiedRecords(), "record") + " verified"
                                 : "";
                     case CUTOVER -> " " + slices(status);
                     case ROLLBACK -> status.slicesCutOver() > 0 ? " " + slices(status) : "";

@@ -54,7 +54,7 @@ import picocli.CommandLine.Spec;
             HandoffVerbs.Approve.class,
             HandoffVerbs.Contract.class,
             ReadingVerbs.AuditLog.class,
-            Routers.class,
+            RoutersCommand.class,
             ControllerVerbs.class,
             Readdress.class,
             TokenVerbs.class,
@@ -80,7 +80,7 @@ final class Switchback {
 
     private static final Pattern TOKEN = Pattern.compile("\\p{Graph}{1,4096}");
 
-    final Surroundings surroundings;
+    final ProcessContext surroundings;
     final Output output;
 
     @Spec
@@ -133,13 +133,13 @@ final class Switchback {
     @Option(names = "--version", versionHelp = true, description = "Show the release.")
     boolean version;
 
-    Switchback(Surroundings surroundings, Output output) {
+    Switchback(ProcessContext surroundings, Output output) {
         this.surroundings = surroundings;
         this.output = output;
     }
 
     /** Looks before the arguments are parsed, so that a usage error comes as JSON too. */
-    static boolean asksForJson(String[] args, Surroundings surroundings) {
+    static boolean asksForJson(String[] args, ProcessContext surroundings) {
         String format = surroundings.variable("SWITCHBACK_OUTPUT").orElse("text");
         for (int i = 0; i < args.length && !args[i].equals("--"); i++) {
             if ((args[i].equals("--output") || args[i].equals("-o")) && i + 1 < args.length) {

@@ -25,7 +25,7 @@ final class TlsOptions {
     /** Null for a plain node. {@code urls} are its own and the controllers', which must agree with that. */
     @Nullable
     NodeTls read(Verb verb, List<URI> urls) {
-        Surroundings surroundings = verb.root().surroundings;
+        ProcessContext surroundings = verb.root().surroundings;
         List<Path> files = Stream.of(
                         surroundings.file(certificate, "SWITCHBACK_TLS_CERT"),
                         surroundings.file(key, "SWITCHBACK_TLS_KEY"),

@@ -31,7 +31,7 @@ final class TokenVerbs extends Verb {
     }
 
     private static String table(TokenList list) {
-        Table table = new Table("TOKEN", "ROLES", "OLD SECRET WORKS UNTIL");
+        TextTable table = new TextTable("TOKEN", "ROLES", "OLD SECRET WORKS UNTIL");
         for (TokenList.Entry token : list.tokens()) {
             table.row(
                     token.name(),

@@ -96,8 +96,8 @@ final class WhyText {
                 shard.name(), Objects.requireNonNullElse(shard.agent(), "no agent"), StatusText.word(shard.phase())));
         ShardProgress figures = shard.figures();
         if (figures != null && left(shard) > 0) {
-            parts.add(Figures.counted(left(shard), "record") + " left");
-            parts.add(Figures.rate(figures.recordsPerSecond()));
+            parts.add(ReadableNumbers.counted(left(shard), "record") + " left");
+            parts.add(ReadableNumbers.rate(figures.recordsPerSecond()));
         }
         if (isHandingOver(shard)) {
             parts.add("handing slices over");

@@ -28,12 +28,12 @@ import tools.jackson.databind.JsonNode;
 /** Runs the command in this process, pointed by its variables at a fake controller. */
 abstract class CliFixture {
     static final String STATUS = ClusterStatus.PATH + "/split";
-    static final Surroundings.Patience NO_PATIENCE =
-            new Surroundings.Patience(Duration.ZERO, Duration.ZERO, Duration.ZERO);
+    static final ProcessContext.Patience NO_PATIENCE =
+            new ProcessContext.Patience(Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
     final FakeController controller = new FakeController();
     final Map<String, String> variables = new HashMap<>();
-    Surroundings.Patience patience = Surroundings.Patience.DEFAULT;
+    ProcessContext.Patience patience = ProcessContext.Patience.DEFAULT;
     String input = "";
     boolean terminal;
 
@@ -74,7 +74,8 @@ abstract class CliFixture {
         StringWriter err = new StringWriter();
         BufferedReader in = new BufferedReader(new StringReader(input));
         int exitCode = Main.run(
-                args, new Surroundings(in, new PrintWriter(out), new PrintWriter(err), variables, terminal, patience));
+                args,
+                new ProcessContext(in, new PrintWriter(out), new PrintWriter(err), variables, terminal, patience));
         return new Run(exitCode, out.toString(), err.toString());
     }
 

@@ -52,7 +52,7 @@ class FailuresTest extends CliFixture {
 
     @Test
     void aRevocationWaitsForARouterThatIsLateAndNamesOneThatStaysSilent() {
-        patience = new Surroundings.Patience(Duration.ZERO, Duration.ofSeconds(2), Duration.ZERO);
+        patience = new ProcessContext.Patience(Duration.ZERO, Duration.ofSeconds(2), Duration.ZERO);
         UnconfirmedRouters one = new UnconfirmedRouters(List.of("router-7"));
         controller.on(UnconfirmedRouters.PATH, one, new UnconfirmedRouters(List.of()));
         assertThat(run("tokens revoke ana").exitCode()).isZero();
@@ -78,7 +78,7 @@ class FailuresTest extends CliFixture {
 
     @Test
     void aCommandThatMayHaveBeenCommittedIsFiveWhateverCameAfter() {
-        patience = new Surroundings.Patience(Duration.ZERO, Duration.ofSeconds(1), Duration.ZERO);
+        patience = new ProcessContext.Patience(Duration.ZERO, Duration.ofSeconds(1), Duration.ZERO);
         controller.on(CommandRequest.PATH, FakeController.HANG_UP, NO_LEADER);
 
         Run run = run("pause split --output json");

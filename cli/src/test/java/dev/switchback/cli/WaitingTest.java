@@ -111,7 +111,7 @@ class WaitingTest extends CliFixture {
 
     @Test
     void aWaitOutlastsTheLossOfTheLeader() {
-        patience = new Surroundings.Patience(Duration.ZERO, Duration.ZERO, Duration.ofMinutes(1));
+        patience = new ProcessContext.Patience(Duration.ZERO, Duration.ZERO, Duration.ofMinutes(1));
         controller.on(
                 STATUS,
                 busy(Phase.BACKFILL),

@@ -19,23 +19,23 @@ import org.jspecify.annotations.Nullable;
  * @param pools each store's, in the order of its parts
  */
 record Choice(
-        Map<String, List<Pool>> pools,
+        Map<String, List<ApplicationPool>> pools,
         DatasetRoutes routes,
         @Nullable String value) {
-    Pool pool() throws SQLException {
+    ApplicationPool pool() throws SQLException {
         String authority = authority();
         if (!pools.containsKey(authority)) {
             throw new NotAuthorityException(
                     "the authority is the store " + authority + ", which this data source was not given", null);
         }
-        Pool own = poolIn(authority);
+        ApplicationPool own = poolIn(authority);
         if (value == null || own.name().store() != null || outlastsAHandoff(own)) {
             return own;
         }
         for (LayoutName layout : routes.layouts()) {
-            List<Pool> parts = pools.get(layout.store());
+            List<ApplicationPool> parts = pools.get(layout.store());
             if (parts != null && parts.size() % routes.slicing().routedShards() == 0) {
-                Pool finer = poolIn(layout.store());
+                ApplicationPool finer = poolIn(layout.store());
                 if (outlastsAHandoff(finer)) {
                     return finer;
                 }
@@ -60,37 +60,38 @@ record Choice(
                 .distinct()
                 .toList();
         if (stores.size() != 1) {
-            throw Pool.misuse("a canary divides the records, so a connection needs a placement value");
+            throw ApplicationPool.misuse("a canary divides the records, so a connection needs a placement value");
         }
         return stores.get(0);
     }
 
     /** A part of one link is on one server, whichever store has the authority. */
-    private boolean outlastsAHandoff(Pool pool) throws SQLException {
+    private boolean outlastsAHandoff(ApplicationPool pool) throws SQLException {
         return pool.name().store() == null
                 && pool.name().links(routes.slicing()).size() == 1;
     }
 
-    private Pool poolIn(String store) throws SQLException {
-        List<Pool> parts = pools.getOrDefault(store, List.of());
+    private ApplicationPool poolIn(String store) throws SQLException {
+        List<ApplicationPool> parts = pools.getOrDefault(store, List.of());
         Slicing slicing = slicingOf(store);
         int shards = slicing.shards();
         boolean isDivisible = shards == 1 || slicing.rule() != Placement.Rule.RANGES;
         if (isDivisible ? parts.size() % shards != 0 : parts.size() != shards) {
-            throw Pool.misuse("give a pool for each of the " + shards + " shards of " + store);
+            throw ApplicationPool.misuse("give a pool for each of the " + shards + " shards of " + store);
         }
         if (value == null && parts.size() > 1) {
-            throw Pool.misuse(
+            throw ApplicationPool.misuse(
                     "the store " + store + " has " + parts.size() + " pools, so a connection needs a placement value");
         }
-        Pool pool =
+        ApplicationPool pool =
                 parts.get(value == null ? 0 : partOf(value, shards == 1 ? routes.slicing() : slicing, parts.size()));
         List<Integer> links = pool.name().links(routes.slicing());
         if (value == null
                 ? links.size() < routes.slicing().routedShards()
                 : !links.contains(routes.slicing().sliceOfPlacement(value).shard())) {
-            throw Pool.misuse("a pool of " + store + " leads to " + pool.name().text() + ", which lacks these records;"
-                    + " give one for each shard, in the order of the store's definition");
+            throw ApplicationPool.misuse(
+                    "a pool of " + store + " leads to " + pool.name().text() + ", which lacks these records;"
+                            + " give one for each shard, in the order of the store's definition");
         }
         return pool;
     }

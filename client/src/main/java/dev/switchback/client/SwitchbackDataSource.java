@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class SwitchbackDataSource implements DataSource {
-    private final Map<String, List<Pool>> pools;
+    private final Map<String, List<ApplicationPool>> pools;
     private final RouteCache routes;
     private final @Nullable String placementValue;
 
-    private SwitchbackDataSource(Map<String, List<Pool>> pools, RouteCache routes, @Nullable String placementValue) {
+    private SwitchbackDataSource(
+            Map<String, List<ApplicationPool>> pools, RouteCache routes, @Nullable String placementValue) {
         this.pools = pools;
         this.routes = routes;
         this.placementValue = placementValue;
@@ -118,7 +119,7 @@ public final class SwitchbackDataSource implements DataSource {
     /** Needs at least one {@link #store}. */
     public static final class Builder {
         private final Dataset dataset;
-        private final Map<String, List<Pool>> stores = new LinkedHashMap<>();
+        private final Map<String, List<ApplicationPool>> stores = new LinkedHashMap<>();
         private Duration patience = Duration.ofSeconds(5);
 
         private Builder(Dataset dataset) {
@@ -130,8 +131,8 @@ public final class SwitchbackDataSource implements DataSource {
          * as {@code orders.0of4}. The caller closes them.
          */
         public Builder store(String name, List<? extends DataSource> shards) {
-            List<Pool> parts = shards.stream()
-                    .map(shard -> new Pool(dataset.name(), name, shard))
+            List<ApplicationPool> parts = shards.stream()
+                    .map(shard -> new ApplicationPool(dataset.name(), name, shard))
                     .toList();
             if (parts.isEmpty() || stores.putIfAbsent(name, parts) != null) {
                 throw new IllegalArgumentException("give the store " + name + " once, with at least one shard");

@@ -87,8 +87,9 @@ public final class ControllerNode implements AutoCloseable {
         Confirmations confirmations = new Confirmations(quorum);
         Observer observer = new Observer(replica, quorum, inbox, membership, routerCalls);
         Timelines timelines = new Timelines();
-        Ports ports = new Ports(config);
-        OperatorApi operators = new OperatorApi(server, quorum, inbox, new Inspector(replica, config), observer, ports);
+        SqlSessionSurvey ports = new SqlSessionSurvey(config);
+        OperatorApi operators =
+                new OperatorApi(server, quorum, inbox, new StoreQuestions(replica, config), observer, ports);
         NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer, routerCalls, ports);
         Gauges.register(server.metrics(), seat, replica, quorum);
         server.listen(MAX_BODY_BYTES, seat::ready, new ConsoleFiles(new Access(server, replica, quorum)), router -> {

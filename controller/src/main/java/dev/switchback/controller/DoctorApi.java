@@ -40,7 +40,7 @@ record DoctorApi(NodeServer server, NodeConfig config, Path dataDir, Quorum quor
                 .handler(server.blocking(_ -> new Checkup(
                         List.of(disk(config.name(), dataDir, dataDir.toFile().getUsableSpace())))));
         router.post(Checkup.OfCluster.PATH)
-                .handler(server.blocking(context -> cluster(Bodies.read(context, Checkup.OfCluster.class))));
+                .handler(server.blocking(context -> cluster(RequestBodies.read(context, Checkup.OfCluster.class))));
     }
 
     static Finding disk(String name, Path folder, long freeBytes) {

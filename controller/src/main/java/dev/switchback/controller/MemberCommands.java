@@ -25,10 +25,10 @@ record MemberCommands(NodeServer server, Seat seat, Peers peers, Membership memb
             return new RawValue(new String(Stored.write(quorum.read(null)), StandardCharsets.UTF_8));
         }));
         router.post(Members.Replace.PATH)
-                .handler(server.blocking(context -> replace(Bodies.read(context, Members.Replace.class))));
+                .handler(server.blocking(context -> replace(RequestBodies.read(context, Members.Replace.class))));
         router.post(Members.Recover.PATH).handler(server.blocking(context -> {
             Access.requireOwner(context);
-            return recover(Bodies.read(context, Members.Recover.class));
+            return recover(RequestBodies.read(context, Members.Recover.class));
         }));
     }
 

@@ -14,10 +14,10 @@ import io.vertx.ext.web.Router;
 import java.util.List;
 
 /** Lists misfits. They stay in the stores, so each answer comes from an agent. */
-record MisfitApi(NodeServer server, Quorum quorum, Inspector inspector) {
+record MisfitApi(NodeServer server, Quorum quorum, StoreQuestions inspector) {
     void mount(Router router) {
         router.post(Misfits.PATH)
-                .handler(server.blocking(context -> lookAhead(Bodies.read(context, Misfits.Request.class))));
+                .handler(server.blocking(context -> lookAhead(RequestBodies.read(context, Misfits.Request.class))));
         router.get(Misfits.PATH + "/:name")
                 .handler(server.blocking(context -> inspector.misfits(noted(context.pathParam("name")))));
     }

@@ -45,7 +45,7 @@ final class NodeApi {
     private final Inbox inbox;
     private final Sequencer sequencer;
     private final RouterCalls routerCalls;
-    private final Ports ports;
+    private final SqlSessionSurvey ports;
     private final Receipts receipts = new Receipts();
     private final Feed routing = new Feed(
             state -> state.revisions().routing(),
@@ -64,7 +64,7 @@ final class NodeApi {
             Inbox inbox,
             Sequencer sequencer,
             RouterCalls routerCalls,
-            Ports ports) {
+            SqlSessionSurvey ports) {
         this.ports = ports;
         this.routerCalls = routerCalls;
         this.server = server;
@@ -86,7 +86,8 @@ final class NodeApi {
         router.post(AgentReport.PATH)
                 .handler(server.door()::nodesOnly)
                 .handler(context -> NodeServer.reply(
-                        context, CompletableFuture.completedFuture(report(Bodies.read(context, AgentReport.class)))));
+                        context,
+                        CompletableFuture.completedFuture(report(RequestBodies.read(context, AgentReport.class)))));
         post(router, AdoptionCheck.PATH, AdoptionCheck.class, this::isAdopting);
         post(
                 router,
@@ -105,7 +106,7 @@ final class NodeApi {
     private <T> void post(Router router, String path, Class<T> body, Function<T, Object> handler) {
         router.post(path)
                 .handler(server.door()::nodesOnly)
-                .handler(server.blocking(context -> handler.apply(Bodies.read(context, body))));
+                .handler(server.blocking(context -> handler.apply(RequestBodies.read(context, body))));
     }
 
     private Object join(RouterCall call) {

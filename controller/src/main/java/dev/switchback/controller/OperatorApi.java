@@ -34,12 +34,17 @@ final class OperatorApi {
     private final NodeServer server;
     private final Quorum quorum;
     private final Progress progress;
-    private final Inspector inspector;
+    private final StoreQuestions inspector;
     private final Observer observer;
-    private final Ports ports;
+    private final SqlSessionSurvey ports;
 
     OperatorApi(
-            NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer, Ports ports) {
+            NodeServer server,
+            Quorum quorum,
+            Progress progress,
+            StoreQuestions inspector,
+            Observer observer,
+            SqlSessionSurvey ports) {
         this.ports = ports;
         this.observer = observer;
         this.server = server;
@@ -51,19 +56,20 @@ final class OperatorApi {
     void mount(Router router) {
         new MisfitApi(server, quorum, inspector).mount(router);
         router.post(CommandRequest.PATH)
-                .handler(server.blocking(context -> command(Bodies.read(context, CommandRequest.class))));
+                .handler(server.blocking(context -> command(RequestBodies.read(context, CommandRequest.class))));
         router.get(CommandRequest.Revision.PATH)
                 .handler(server.blocking(
                         _ -> new CommandRequest.Revision(quorum.read(null).revision())));
         router.post(PlanPreview.PATH)
-                .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
+                .handler(server.blocking(context -> preview(RequestBodies.read(context, PlanPreview.Request.class))));
         router.post(PlanPreview.IndexRequest.PATH)
-                .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.IndexRequest.class))));
+                .handler(server.blocking(
+                        context -> preview(RequestBodies.read(context, PlanPreview.IndexRequest.class))));
         router.post(MoveDraft.PATH)
                 .handler(server.blocking(context ->
-                        preview(MoveDrafts.question(quorum.read(null), Bodies.read(context, MoveDraft.class)))));
+                        preview(MoveDrafts.question(quorum.read(null), RequestBodies.read(context, MoveDraft.class)))));
         router.post(PlanDraft.PATH)
-                .handler(server.blocking(context -> draft(Bodies.read(context, PlanDraft.Request.class))));
+                .handler(server.blocking(context -> draft(RequestBodies.read(context, PlanDraft.Request.class))));
         router.get(ClusterStatus.PATH).handler(server.blocking(_ -> observer.cluster(quorum.read(null))));
         router.get(ClusterStatus.PATH + "/:name")
                 .handler(server.blocking(context -> status(context.pathParam("name"))));

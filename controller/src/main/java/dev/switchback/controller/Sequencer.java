@@ -4,8 +4,8 @@ import dev.switchback.core.Addresses;
 import dev.switchback.core.Decision;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
+import dev.switchback.core.MoveSuspensions;
 import dev.switchback.core.Rules;
-import dev.switchback.core.Suspensions;
 import dev.switchback.core.Takeovers;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
@@ -152,7 +152,7 @@ final class Sequencer {
         forgetOthers(base);
         List<Pending> all = new ArrayList<>(batch);
         Detaches.due(base, inbox).forEach(detach -> all.add(new Pending(detach, new CompletableFuture<>())));
-        Suspensions.due(base, inbox).forEach(suspend -> all.add(new Pending(suspend, new CompletableFuture<>())));
+        MoveSuspensions.due(base, inbox).forEach(suspend -> all.add(new Pending(suspend, new CompletableFuture<>())));
         Takeovers.due(base, inbox, inbox.trials())
                 .ifPresent(cutOff -> all.add(new Pending(cutOff, new CompletableFuture<>())));
         all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));

@@ -2,7 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
@@ -118,7 +118,7 @@ public final class Addresses {
             return;
         }
         for (Dataset dataset : state.datasets().values()) {
-            for (Shard shard : dataset.shards()) {
+            for (ShardRecord shard : dataset.shards()) {
                 Link link = dataset.slicing().link(shard.number());
                 boolean isOld = dataset.store().equals(named.store()) && link.from() == named.shard();
                 boolean isNew = dataset.moving()

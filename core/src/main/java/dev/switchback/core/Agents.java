@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentCall;
@@ -81,7 +81,7 @@ final class Agents {
      * Live agents first, then among those the ones that are not cut off from the shard, nor from an index, the upgraded ones, and the near ones. The rest of the order is a rotation over all agents, live or
      * not, so that one agent's silence moves only its own shards. A link ranks them as its old shard does.
      */
-    static List<Agent> ranked(State state, Dataset dataset, Shard shard) {
+    static List<Agent> ranked(State state, Dataset dataset, ShardRecord shard) {
         List<Agent> agents = new ArrayList<>(state.agents().values());
         int home = dataset.slicing().link(shard.number()).from();
         String shardName = dataset.store().shardName(home);

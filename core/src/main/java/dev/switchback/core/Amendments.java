@@ -23,7 +23,7 @@ final class Amendments {
 
     static Outcome amend(Draft draft, Command.Amend command, @Nullable Findings findings) {
         String name = command.migration();
-        if (Names.isOfSearch(draft.state(), name)) {
+        if (NameRules.isOfSearch(draft.state(), name)) {
             throw ProblemException.refused(
                     "not_supported", name + " is of a search index, which is not amended", "start a rebuild");
         }

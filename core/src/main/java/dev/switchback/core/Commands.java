@@ -116,15 +116,15 @@ final class Commands {
     private static Outcome run(Draft draft, Input.Operate operate, List<Integer> unseen) {
         Command command = operate.request().command();
         Findings findings = operate.findings();
-        boolean ofSearch = Names.isOfSearch(draft.state(), label(command).subject());
+        boolean ofSearch = NameRules.isOfSearch(draft.state(), label(command).subject());
         return switch (command) {
             case Command.StartIndex start -> IndexStarts.start(draft, start, findings);
-            case Command.ReleaseIndex release -> Indexes.release(draft, release.index(), release.detach());
-            case Command.Pause pause when ofSearch -> Indexes.pause(draft, pause.migration(), true);
-            case Command.Resume resume when ofSearch -> Indexes.pause(draft, resume.migration(), false);
-            case Command.SetThrottle throttle when ofSearch -> Indexes.throttle(draft, throttle);
-            case Command.Verify verify when ofSearch -> Indexes.verify(draft, verify.migration(), null);
-            case Command.Repair repair when ofSearch -> Indexes.verify(draft, repair.migration(), repair.from());
+            case Command.ReleaseIndex release -> IndexVerbs.release(draft, release.index(), release.detach());
+            case Command.Pause pause when ofSearch -> IndexVerbs.pause(draft, pause.migration(), true);
+            case Command.Resume resume when ofSearch -> IndexVerbs.pause(draft, resume.migration(), false);
+            case Command.SetThrottle throttle when ofSearch -> IndexVerbs.throttle(draft, throttle);
+            case Command.Verify verify when ofSearch -> IndexVerbs.verify(draft, verify.migration(), null);
+            case Command.Repair repair when ofSearch -> IndexVerbs.verify(draft, repair.migration(), repair.from());
             case Command.Cutover cutover when ofSearch -> Rebuilds.cutover(draft, cutover);
             case Command.Rollback rollback when ofSearch -> Rebuilds.rollback(draft, rollback);
             case Command.Approve approve when ofSearch -> Rebuilds.approve(draft, approve.migration());

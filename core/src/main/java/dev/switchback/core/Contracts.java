@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Event;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -55,7 +55,7 @@ final class Contracts {
             return;
         }
         LayoutId next = dataset.running().layoutId();
-        Predicate<Shard> fitAgain = shard -> {
+        Predicate<ShardRecord> fitAgain = shard -> {
             ShardFacts facts = shard.seen().facts();
             MirrorFacts mirror = shard.mirror(next);
             return facts != null
@@ -103,7 +103,7 @@ final class Contracts {
         if (!dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
             return false;
         }
-        Predicate<Shard> lost = shard -> isStranded(dataset, shard) || gone.contains(shard.number());
+        Predicate<ShardRecord> lost = shard -> isStranded(dataset, shard) || gone.contains(shard.number());
         List<String> names = dataset.namesOf(lost);
         if (names.isEmpty() || !dataset.shards().stream().allMatch(lost.or(shard -> isDone(dataset, shard)))) {
             return false;
@@ -124,13 +124,13 @@ final class Contracts {
     }
 
     /** Whether the shard has carried out the contract. */
-    static boolean isDone(Dataset dataset, Shard shard) {
+    static boolean isDone(Dataset dataset, ShardRecord shard) {
         return dataset.moving()
                 ? shard.alone()
                 : shard.holdsOnly(dataset.running().layoutId());
     }
 
-    private static boolean isStranded(Dataset dataset, Shard shard) {
+    private static boolean isStranded(Dataset dataset, ShardRecord shard) {
         ShardFacts facts = shard.seen().facts();
         return dataset.lostSchema(shard)
                 || (facts != null

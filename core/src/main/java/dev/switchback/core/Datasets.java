@@ -4,7 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Ending;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
@@ -59,9 +59,9 @@ final class Datasets {
                             .next();
                     Layout layout = Layout.adopted(LayoutId.addedAt(epoch), spec);
                     List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id()));
-                    List<Shard> shards = IntStream.range(0, store.shards().size())
-                            .mapToObj(number ->
-                                    new Shard(number, new Intent(epoch, routes, null), Sighting.awaited(routes, null)))
+                    List<ShardRecord> shards = IntStream.range(0, store.shards().size())
+                            .mapToObj(number -> new ShardRecord(
+                                    number, new Intent(epoch, routes, null), Sighting.awaited(routes, null)))
                             .toList();
                     draft.emit(new Event.Adopted(new Dataset(
                             spec,
@@ -85,8 +85,8 @@ final class Datasets {
         if (dataset == null) {
             Epoch last = draft.state().releasedEpochs().get(name);
             if (draft.state().search().indexes().containsKey(name)
-                    || (last == null && Indexes.wasReleased(draft.state(), name))) {
-                return Indexes.release(draft, name, false);
+                    || (last == null && IndexVerbs.wasReleased(draft.state(), name))) {
+                return IndexVerbs.release(draft, name, false);
             }
             if (last == null) {
                 throw Checks.unknown("dataset", name);
@@ -99,7 +99,7 @@ final class Datasets {
         if (dataset.moving() || !Contracts.giveUpStranded(draft, dataset, List.of())) {
             refuseIfMigrating(dataset);
         }
-        Indexes.refuseIfIndexed(draft.state(), dataset, "which needs its versions");
+        IndexVerbs.refuseIfIndexed(draft.state(), dataset, "which needs its versions");
         Gates.require(Services.againstRelease(draft.state(), dataset));
         Recovery.endForRelease(draft, draft.state().dataset(name));
         draft.emit(new Event.StageEntered(name, DatasetOrders.Stage.RELEASING));

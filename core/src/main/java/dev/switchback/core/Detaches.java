@@ -5,7 +5,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Servers;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
@@ -159,7 +159,7 @@ public final class Detaches {
      * Whether the link's old server has restarted, and its new store has lost what could show whether that disk is old, or
      * bring it up to date. A readmit would take the disk as it is.
      */
-    static boolean isUnvouched(Dataset dataset, Shard link) {
+    static boolean isUnvouched(Dataset dataset, ShardRecord link) {
         return hasBlankNewStore(dataset, link) || predatesLayout(dataset, link);
     }
 
@@ -167,7 +167,7 @@ public final class Detaches {
      * Earlier releases emptied a detached store to attach it again, under a layout that is younger than the move's links. Until that
      * copy is whole it cannot fill a disk from before then.
      */
-    private static boolean predatesLayout(Dataset dataset, Shard link) {
+    private static boolean predatesLayout(Dataset dataset, ShardRecord link) {
         ShardFacts facts = link.seen().facts();
         Epoch onDisk =
                 facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
@@ -181,7 +181,7 @@ public final class Detaches {
                 && !link.mirror(dataset.running().layoutId()).copied();
     }
 
-    private static boolean hasBlankNewStore(Dataset dataset, Shard link) {
+    private static boolean hasBlankNewStore(Dataset dataset, ShardRecord link) {
         ShardFacts facts = link.seen().facts();
         return dataset.isIn(MigrationOrders.Stage.MIRRORING)
                 && facts != null
@@ -232,7 +232,7 @@ public final class Detaches {
     }
 
     /** Whether the link's old server is in a run that may not be opened alone. */
-    static boolean isHeld(Dataset dataset, Shard link) {
+    static boolean isHeld(Dataset dataset, ShardRecord link) {
         String run = latestRun(dataset, link);
         Intent.Readmit named = link.intent().readmit();
         if (dataset.running().detach() == null || named == null) {
@@ -243,7 +243,7 @@ public final class Detaches {
     }
 
     /** Whether the link has reported the detach, and its old server has since gone back to a disk that lacks it. */
-    static boolean hasLostDetach(Dataset dataset, Shard link) {
+    static boolean hasLostDetach(Dataset dataset, ShardRecord link) {
         Migration.Detach detach = dataset.running().detach();
         ShardFacts facts = link.seen().facts();
         return detach != null
@@ -252,12 +252,12 @@ public final class Detaches {
                 && detach.epoch().isAfter(facts.epoch());
     }
 
-    static String latestRun(Dataset dataset, Shard link) {
+    static String latestRun(Dataset dataset, ShardRecord link) {
         return dataset.lostSchema(link) ? EMPTIED : link.servers().oldBoot();
     }
 
     /** Whether the link has reported the detach. From then on the old store has the only copy of each write. */
-    static boolean isDetached(Dataset dataset, Shard link) {
+    static boolean isDetached(Dataset dataset, ShardRecord link) {
         Migration.Detach detach = dataset.running().detach();
         return detach != null && !detach.epoch().isAfter(link.servers().trustedAt());
     }
@@ -284,7 +284,7 @@ public final class Detaches {
     }
 
     /** Names the run that was last seen, which the gate has found trusted or an operator has vouched for. */
-    private static Epoch openOldAlone(Draft draft, Dataset dataset, Predicate<Shard> links) {
+    private static Epoch openOldAlone(Draft draft, Dataset dataset, Predicate<ShardRecord> links) {
         Epoch epoch = draft.raise(
                 dataset.name(),
                 links,
@@ -296,9 +296,9 @@ public final class Detaches {
     }
 
     /** The next facts will have another boot, and that has no order against the last one. */
-    static void forgetFacts(Draft draft, Dataset dataset, Predicate<Shard> links) {
+    static void forgetFacts(Draft draft, Dataset dataset, Predicate<ShardRecord> links) {
         Map<Integer, Sighting> sightings = new TreeMap<>();
-        for (Shard link : dataset.shards().stream().filter(links).toList()) {
+        for (ShardRecord link : dataset.shards().stream().filter(links).toList()) {
             Servers servers = link.servers();
             sightings.put(
                     link.number(),

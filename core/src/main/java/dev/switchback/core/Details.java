@@ -2,7 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
@@ -127,7 +127,7 @@ public final class Details {
     }
 
     /** A shard's own figures go on while its layout is suspended, or while an idle store is out of reach. */
-    private static List<Blocker> delays(Subject subject, Shard shard, Work work) {
+    private static List<Blocker> delays(Subject subject, ShardRecord shard, Work work) {
         Set<Blocker> delays = new LinkedHashSet<>(work.delays(shard));
         Gates.addOtherCodes(delays, attention(subject.suspension().stream()));
         if (subject.storeIsLost(shard)) {
@@ -136,7 +136,7 @@ public final class Details {
         return List.copyOf(delays);
     }
 
-    private static Phase phase(Subject subject, Shard shard, Phase whole) {
+    private static Phase phase(Subject subject, ShardRecord shard, Phase whole) {
         MirrorFacts mirror = subject.held(shard).orElse(null);
         if (mirror == null) {
             return TAKING_A_LAYOUT_AWAY.contains(whole) ? whole : Phase.EXPAND;
@@ -147,7 +147,7 @@ public final class Details {
         return mirror.verifiedRound() >= 1 && mirror.faults().isEmpty() ? Phase.VERIFIED : Phase.VERIFY;
     }
 
-    private static List<Authority> slices(Subject subject, Shard shard) {
+    private static List<Authority> slices(Subject subject, ShardRecord shard) {
         LayoutId added = subject.layoutId();
         return switch (subject) {
             case Subject.OfIndex of ->

@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.History;
@@ -50,7 +50,7 @@ final class Draft {
     }
 
     /** Gives out the dataset's next epoch, and sets the intents of these shards under it. */
-    Epoch raise(String name, Predicate<Shard> shards, BiFunction<Shard, Epoch, Intent> intent) {
+    Epoch raise(String name, Predicate<ShardRecord> shards, BiFunction<ShardRecord, Epoch, Intent> intent) {
         Dataset dataset = state.dataset(name);
         Recovery.refuseIfInDoubt(state, dataset);
         Epoch epoch = dataset.epoch().next();

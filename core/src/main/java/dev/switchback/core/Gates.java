@@ -2,7 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Reversible;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
@@ -37,7 +37,7 @@ final class Gates {
     static List<Blocker> logBehind(Dataset dataset) {
         return ShardBlockers.where(
                 dataset,
-                Shard::aheadOfLog,
+                ShardRecord::aheadOfLog,
                 Blocker.of(
                         Blocker.LOG_BEHIND,
                         "the store holds an epoch that the controllers' log never gave it, so no more are given out",
@@ -62,7 +62,7 @@ final class Gates {
         return blockers;
     }
 
-    static List<Blocker> cutover(State state, Dataset dataset, Predicate<Shard> concerned) {
+    static List<Blocker> cutover(State state, Dataset dataset, Predicate<ShardRecord> concerned) {
         List<Blocker> blockers = cutover(state, Subject.of(dataset), concerned);
         blockers.addAll(ShardBlockers.of(
                 dataset,
@@ -79,7 +79,7 @@ final class Gates {
     }
 
     /** The part of cutover's gate that tables and indexes share. */
-    static List<Blocker> cutover(State state, Subject subject, Predicate<Shard> concerned) {
+    static List<Blocker> cutover(State state, Subject subject, Predicate<ShardRecord> concerned) {
         List<Blocker> blockers = new ArrayList<>(Freezes.blockers(state));
         blockers.addAll(verified(subject, concerned));
         blockers.addAll(newStoreLost(subject, concerned));
@@ -87,7 +87,7 @@ final class Gates {
     }
 
     /** The part of cutover's gate that is about the copy. */
-    static List<Blocker> verified(Subject subject, Predicate<Shard> concerned) {
+    static List<Blocker> verified(Subject subject, Predicate<ShardRecord> concerned) {
         String next = waitOrResume(subject.migration());
         List<Blocker> blockers = health(subject.dataset());
         blockers.addAll(faults(subject, concerned));
@@ -178,7 +178,7 @@ final class Gates {
                         "bring up an agent and every server, then run it again"));
     }
 
-    static List<Blocker> faults(Subject subject, Predicate<Shard> shards) {
+    static List<Blocker> faults(Subject subject, Predicate<ShardRecord> shards) {
         return ShardBlockers.of(
                 subject.dataset(), shards, shard -> subject.mirror(shard).faults());
     }
@@ -189,10 +189,10 @@ final class Gates {
     }
 
     /** A link's facts are those of its last look at both servers, so they alone would let a dead store pass. */
-    private static List<Blocker> newStoreLost(Subject subject, Predicate<Shard> shards) {
+    private static List<Blocker> newStoreLost(Subject subject, Predicate<ShardRecord> shards) {
         return ShardBlockers.where(
                 subject.dataset(),
-                shards.and(subject::storeIsLost).and(shard -> !Suspensions.isSuspended(shard)),
+                shards.and(subject::storeIsLost).and(shard -> !MoveSuspensions.isSuspended(shard)),
                 Blocker.of(
                         Blocker.MIRROR_UNAVAILABLE,
                         subject.loss(),
@@ -200,12 +200,12 @@ final class Gates {
                                 + subject.migration().name()));
     }
 
-    static List<Blocker> unreported(Subject subject, Predicate<Shard> shards) {
+    static List<Blocker> unreported(Subject subject, Predicate<ShardRecord> shards) {
         return ShardBlockers.of(
                 subject.dataset(),
                 shards,
-                shard -> Suspensions.isSuspended(shard)
-                        ? List.of(Suspensions.blocker(subject.dataset(), shard))
+                shard -> MoveSuspensions.isSuspended(shard)
+                        ? List.of(MoveSuspensions.blocker(subject.dataset(), shard))
                         : subject
                                 .unreported(shard)
                                 .map(epoch -> Blocker.of(

@@ -6,7 +6,7 @@ import dev.switchback.core.state.Ending;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -50,7 +50,7 @@ final class Handoffs {
             }
             Map<Integer, Set<Integer>> buckets =
                     port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
-            Predicate<Shard> concerned = shard -> buckets.containsKey(shard.number());
+            Predicate<ShardRecord> concerned = shard -> buckets.containsKey(shard.number());
             List<Blocker> blockers = Gates.cutover(draft.state(), dataset, concerned);
             blockers.addAll(port.againstCutover(wanted == dataset.slices()));
             Gates.require(blockers);
@@ -137,7 +137,7 @@ final class Handoffs {
         // A store opens or closes the new tables only as a fence rises, so closing raises them all.
         Epoch epoch = draft.raise(
                 dataset.name(),
-                shard -> closing || Shard.count(shard.intent().routes(), flagged.layoutId()) > 0,
+                shard -> closing || ShardRecord.count(shard.intent().routes(), flagged.layoutId()) > 0,
                 (shard, next) -> handingBack(dataset, shard, closing, next));
         draft.emit(new Event.MigrationSet(flagged.withHandoff(intended(dataset, epoch, false, _ -> false))));
         return Commands.changed(
@@ -163,11 +163,11 @@ final class Handoffs {
     }
 
     private static Migration.Handoff intended(
-            Dataset dataset, Epoch epoch, boolean cutover, Predicate<Shard> cutOverNow) {
+            Dataset dataset, Epoch epoch, boolean cutover, Predicate<ShardRecord> cutOverNow) {
         return Migration.Handoff.intended(epoch, cutover)
                 .withNeverCutOver(dataset.shards().stream()
                         .filter(shard -> dataset.moving() && !cutOverNow.test(shard))
-                        .map(Shard::number)
+                        .map(ShardRecord::number)
                         .filter(dataset.running()::hasNeverCutOver)
                         .toList());
     }
@@ -176,7 +176,7 @@ final class Handoffs {
      * One database applies only higher epochs, so there a rollback may overtake an unreported intent. Two stores may be
      * anywhere in the middle of one, and only a readmit starts from any such point.
      */
-    private static Intent handingBack(Dataset dataset, Shard shard, boolean everySlice, Epoch next) {
+    private static Intent handingBack(Dataset dataset, ShardRecord shard, boolean everySlice, Epoch next) {
         LayoutId old = dataset.layout().id();
         List<Route> routes = shard.intent().routes();
         Intent back = shard.intent()
@@ -202,7 +202,7 @@ final class Handoffs {
     private static Map<Integer, Set<Integer>> pickLinks(Dataset dataset, int slices) {
         Map<Integer, Set<Integer>> left = pick(dataset, dataset.slices());
         return dataset.shards().stream()
-                .map(Shard::number)
+                .map(ShardRecord::number)
                 .sorted(Comparator.comparingInt(
                         link -> left.getOrDefault(link, Set.of()).size()))
                 .limit(slices / dataset.slicing().bucketsPerShard())

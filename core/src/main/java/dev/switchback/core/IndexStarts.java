@@ -5,7 +5,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
 import dev.switchback.core.state.Leaving;
-import dev.switchback.core.state.Search;
+import dev.switchback.core.state.SearchState;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -39,7 +39,7 @@ final class IndexStarts {
     static Outcome start(Draft draft, Command.StartIndex start, @Nullable Findings findings) {
         IndexPlan plan = start.plan();
         Checks.throttle(start.throttle());
-        Search before = draft.state().search();
+        SearchState before = draft.state().search();
         if (alreadyStarted(draft, plan, start.store())) {
             String message = plan.migration() + " has already been started";
             Epoch epoch = draft.state().dataset(plan.dataset()).epoch();
@@ -93,10 +93,10 @@ final class IndexStarts {
             Stores.define(draft, store);
         }
         State state = draft.state();
-        Names.refuseIfTaken(state, plan);
-        Optional<IndexPlan> holder = Names.indexPlan(state, plan.migration());
+        NameRules.refuseIfTaken(state, plan);
+        Optional<IndexPlan> holder = NameRules.indexPlan(state, plan.migration());
         if (holder.filter(other -> !other.equals(plan)).isPresent()) {
-            throw Names.planDiffers(plan.migration());
+            throw NameRules.planDiffers(plan.migration());
         }
         return holder.isPresent()
                 && !state.search().index(plan.index()).releasing()
@@ -141,10 +141,10 @@ final class IndexStarts {
 
     private static void refuseIfBusy(Index index, IndexPlan plan) {
         if (index.releasing()) {
-            throw Indexes.releasing(index);
+            throw IndexVerbs.releasing(index);
         }
         if (index.migration() != null && !index.running().name().equals(plan.migration())) {
-            throw Indexes.migrating(index);
+            throw IndexVerbs.migrating(index);
         }
         for (Leaving layout : index.leaving()) {
             String sender = layout.migration();

@@ -64,7 +64,7 @@ final class IndexStatuses {
                     migration.paused(),
                     migration.throttle(),
                     null,
-                    done ? List.of(Indexes.detached(index)) : suspended(Stream.empty()),
+                    done ? List.of(IndexVerbs.detached(index)) : suspended(Stream.empty()),
                     Next.START,
                     Next.removeWithoutStore(name));
         }
@@ -118,7 +118,7 @@ final class IndexStatuses {
         List<Blocker> suspended = suspended(staying());
         List<Blocker> faults = new ArrayList<>();
         List<IndexOrders.Attached> unfinished = new ArrayList<>();
-        for (IndexOrders.Attached work : Indexes.complete(state, index)) {
+        for (IndexOrders.Attached work : IndexVerbs.complete(state, index)) {
             Subject layout = Subject.of(state, index, work.layout().id());
             String which =
                     index.staying().size() > 1 ? "layout " + work.layout().name() + " on " : "";

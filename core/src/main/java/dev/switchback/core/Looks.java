@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Servers;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class Looks {
     private Looks() {}
 
-    static Sighting after(Dataset dataset, Shard shard, ShardReport report) {
+    static Sighting after(Dataset dataset, ShardRecord shard, ShardReport report) {
         if (shard.aheadOfLog()) {
             return shard.seen();
         }
@@ -32,17 +32,17 @@ final class Looks {
         if (findsMoveMissing(dataset, shard, report)) {
             next = withoutAdmission(next);
         }
-        Servers servers = servers(dataset, new Shard(shard.number(), shard.intent(), next), report);
+        Servers servers = servers(dataset, new ShardRecord(shard.number(), shard.intent(), next), report);
         boolean isUntrusted =
                 servers.oldBoot().equals(report.oldBoot()) && !servers.oldBoot().equals(servers.trustedBoot());
-        return isUntrusted && Suspensions.holdsAll(shard, report) ? trusting(next, servers) : next.with(servers);
+        return isUntrusted && MoveSuspensions.holdsAll(shard, report) ? trusting(next, servers) : next.with(servers);
     }
 
     /**
      * Whether a link that counts as open has a server that answers and does not hold this move. It has no facts until an
      * agent has built it again, and the last ones must open no gate meanwhile.
      */
-    private static boolean findsMoveMissing(Dataset dataset, Shard link, ShardReport report) {
+    private static boolean findsMoveMissing(Dataset dataset, ShardRecord link, ShardReport report) {
         return report.facts() == null
                 && report.oldBoot() != null
                 && report.oldEpoch() == null
@@ -59,7 +59,7 @@ final class Looks {
     }
 
     /** A new store stops calling itself blank when its first readmit begins, and has been sent nothing for sure until that ends. */
-    private static ShardFacts stillBlank(Shard link, ShardFacts facts) {
+    private static ShardFacts stillBlank(ShardRecord link, ShardFacts facts) {
         ShardFacts known = link.seen().facts();
         MoveFacts before = known == null ? null : known.move();
         MoveFacts now = facts.move();
@@ -68,7 +68,7 @@ final class Looks {
             return facts;
         }
         boolean ordered = !ShardFacts.newBootOf(readmit.boot()).isEmpty()
-                && (readmit.epoch().isAfter(link.servers().trustedAt()) || Suspensions.isSuspended(link));
+                && (readmit.epoch().isAfter(link.servers().trustedAt()) || MoveSuspensions.isSuspended(link));
         boolean filled = facts.mirror().copied() || (isOpenAt(link.intent(), facts) && !now.suspended());
         return ordered && !filled
                 ? facts.with(new MoveFacts(
@@ -108,7 +108,7 @@ final class Looks {
                 .toList();
     }
 
-    private static Sighting withFacts(Dataset dataset, Shard shard, ShardReport report) {
+    private static Sighting withFacts(Dataset dataset, ShardRecord shard, ShardReport report) {
         Sighting seen = shard.seen();
         ShardFacts facts = report.facts() == null ? null : stillBlank(shard, report.facts());
         if (facts == null) {
@@ -130,7 +130,7 @@ final class Looks {
         return new Sighting(report.look(), facts, later(seen.routes(), facts.routes()), Epoch.NONE, seen.servers());
     }
 
-    private static boolean isLate(Shard shard, ShardReport report, ShardFacts facts) {
+    private static boolean isLate(ShardRecord shard, ShardReport report, ShardFacts facts) {
         ShardFacts known = shard.seen().facts();
         if (known == null) {
             return predatesReadmit(shard, report);
@@ -158,13 +158,13 @@ final class Looks {
                 && ShardFacts.newBootOf(one).equals(ShardFacts.newBootOf(other));
     }
 
-    private static boolean predatesReadmit(Shard shard, ShardReport report) {
+    private static boolean predatesReadmit(ShardRecord shard, ShardReport report) {
         Intent.Readmit readmit = shard.intent().readmit();
         return readmit != null && readmit.epoch().isAfter(report.ordersEpoch());
     }
 
     /** {@code link} has already taken the report's facts. */
-    private static Servers servers(Dataset dataset, Shard link, ShardReport report) {
+    private static Servers servers(Dataset dataset, ShardRecord link, ShardReport report) {
         Servers known = link.servers();
         ShardFacts facts = link.seen().facts();
         boolean opened = facts != null && isOpenAt(link.intent(), facts);

@@ -293,7 +293,7 @@ final class Migrations {
         Dataset dataset = state.datasets().get(plan.dataset());
         boolean moves = dataset != null && !dataset.store().name().equals(plan.store());
         return plan.withDirectSql(null)
-                .whenDownOr(Names.tablePlan(state, plan.migration())
+                .whenDownOr(NameRules.tablePlan(state, plan.migration())
                         .map(Plan::whenDown)
                         .orElse(moves ? WhenDown.WAIT : WhenDown.SUSPEND));
     }
@@ -301,11 +301,11 @@ final class Migrations {
     /** The dataset that has this very plan, running or contracted. Another plan under the name is refused. */
     private static Optional<Dataset> alreadyStarted(State state, Plan plan) {
         Checks.plan(plan);
-        Names.refuseIfOfSearch(state, plan.migration());
+        NameRules.refuseIfOfSearch(state, plan.migration());
         state.migrating(plan.migration()).ifPresent(Migrations::refuseIfDiscarding);
-        Optional<Plan> holder = Names.tablePlan(state, plan.migration());
+        Optional<Plan> holder = NameRules.tablePlan(state, plan.migration());
         if (holder.isPresent() && !holder.get().equals(plan)) {
-            throw Names.planDiffers(plan.migration());
+            throw NameRules.planDiffers(plan.migration());
         }
         return holder.map(same -> state.dataset(same.dataset()));
     }

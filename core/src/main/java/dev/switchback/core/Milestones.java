@@ -4,7 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -25,7 +25,7 @@ final class Milestones {
                 .filter(blocker -> !known.contains(blocker))
                 .forEach(blocker -> note(draft, dataset, blocker.code(), dataset.name(), blocker.message()));
         if (dataset.stage() == DatasetOrders.Stage.RELEASING) {
-            if (dataset.shards().stream().allMatch(Shard::released)) {
+            if (dataset.shards().stream().allMatch(ShardRecord::released)) {
                 draft.emit(new Event.Released(dataset.name()));
                 note(draft, dataset, "released", dataset.name(), "no shard holds anything of ours");
             }

@@ -7,7 +7,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Servers;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
@@ -46,7 +46,7 @@ final class Moves {
         if (given.allow()
                 && dataset.moving()
                 && dataset.running().move().design().portOnly()) {
-            throw Names.planDiffers(plan.migration());
+            throw NameRules.planDiffers(plan.migration());
         }
     }
 
@@ -67,7 +67,7 @@ final class Moves {
             }
             return null;
         }
-        Indexes.requireAbleToFollow(state, dataset);
+        IndexVerbs.requireAbleToFollow(state, dataset);
         StoreSpec target = state.stores().get(plan.store());
         if (target == null) {
             throw ProblemException.refused(
@@ -104,11 +104,11 @@ final class Moves {
     /** Each link takes on the published routes of its old shard, whose reported run is the first to be trusted. */
     static void split(Draft draft, Dataset dataset, MoveDesign design) {
         Slicing slicing = linked(dataset.slicing(), design.slicing());
-        List<Shard> links = IntStream.range(0, slicing.routedShards())
+        List<ShardRecord> links = IntStream.range(0, slicing.routedShards())
                 .mapToObj(number -> {
-                    Shard old = dataset.shards().get(slicing.link(number).from());
+                    ShardRecord old = dataset.shards().get(slicing.link(number).from());
                     String boot = Objects.requireNonNull(old.seen().facts()).boot();
-                    return new Shard(
+                    return new ShardRecord(
                             number,
                             new Intent(old.intent().epoch(), old.intent().routes(), null),
                             Sighting.awaited(old.seen().routes(), new Servers(boot, boot, Epoch.NONE, false)));
@@ -135,7 +135,7 @@ final class Moves {
     private static void endIfAlone(Draft draft, Dataset dataset) {
         Migration migration = dataset.running();
         if (migration.orders().stage() == MigrationOrders.Stage.CONTRACTING) {
-            if (dataset.shards().stream().allMatch(Shard::alone)) {
+            if (dataset.shards().stream().allMatch(ShardRecord::alone)) {
                 end(draft, dataset, true);
             }
         } else if (migration.removing()
@@ -174,14 +174,14 @@ final class Moves {
         return contracted ? Next.leaveOldStore(ending.migration()) : Next.removeWithoutStore(ending.migration());
     }
 
-    private static boolean isCleared(Shard shard, Ending ending) {
+    private static boolean isCleared(ShardRecord shard, Ending ending) {
         ShardFacts facts = shard.seen().facts();
         return shard.released()
                 || (facts != null && shard.reported() && (facts.move() == null || ending.leftovers() == null));
     }
 
     private static @Nullable Epoch aloneAt(Dataset dataset) {
-        if (!dataset.shards().stream().allMatch(Shard::alone)) {
+        if (!dataset.shards().stream().allMatch(ShardRecord::alone)) {
             return null;
         }
         return dataset.shards().stream()
@@ -199,17 +199,17 @@ final class Moves {
         Slicing slicing =
                 contracted ? move.design().slicing() : dataset.slicing().towards(null);
         Map<Integer, Epoch> published = new TreeMap<>();
-        for (Shard shard : dataset.shards()) {
+        for (ShardRecord shard : dataset.shards()) {
             Link link = dataset.slicing().link(shard.number());
             shard.seen()
                     .routes()
                     .forEach(route -> published.merge(contracted ? link.to() : link.from(), route.epoch(), Epoch::max));
         }
-        List<Shard> shards = published.entrySet().stream()
+        List<ShardRecord> shards = published.entrySet().stream()
                 .map(shard -> {
                     List<Route> routes =
                             Collections.nCopies(slicing.bucketsPerShard(), new Route(shard.getValue(), kept.id()));
-                    return new Shard(
+                    return new ShardRecord(
                             shard.getKey(), new Intent(shard.getValue(), routes, null), Sighting.awaited(routes, null));
                 })
                 .toList();

@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
@@ -92,7 +92,7 @@ final class Reattachments {
                 link -> Detaches.isDetached(dataset, link),
                 "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
                         + " and are lost unless a later disk is restored");
-        if (Suspensions.hasHadOneCopy(draft.state(), dataset)) {
+        if (MoveSuspensions.hasHadOneCopy(draft.state(), dataset)) {
             noteLoss(
                     draft,
                     dataset,
@@ -103,12 +103,12 @@ final class Reattachments {
         }
     }
 
-    private static void noteLoss(Draft draft, Dataset dataset, Epoch epoch, Predicate<Shard> links, String loss) {
+    private static void noteLoss(Draft draft, Dataset dataset, Epoch epoch, Predicate<ShardRecord> links, String loss) {
         List<String> names = dataset.namesOf(links.and(link -> Detaches.isHeld(dataset, link)));
         if (!names.isEmpty()) {
             draft.audit(
                     Draft.CONTROLLER,
-                    Suspensions.MAY_BE_LOST,
+                    MoveSuspensions.MAY_BE_LOST,
                     dataset.running().name(),
                     epoch,
                     ShardBlockers.names(names) + ": " + loss);
@@ -121,8 +121,8 @@ final class Reattachments {
         Epoch epoch = draft.raise(
                 dataset.name(),
                 _ -> true,
-                (Shard link, Epoch next) ->
-                        link.intent().suspendingSince(detachedAt, Suspensions.trustedRunAlone(link), next));
+                (ShardRecord link, Epoch next) ->
+                        link.intent().suspendingSince(detachedAt, MoveSuspensions.trustedRunAlone(link), next));
         draft.emit(new Event.MigrationSet(migration.reattached(new Migration.Reattach(epoch, detachAgain))));
         Detaches.forgetFacts(draft, dataset, _ -> true);
         return epoch;

@@ -31,7 +31,7 @@ final class Rebuilds {
                                 + " FILE; then leave --percent out");
             }
             if (index.cutOver()) {
-                return Indexes.set(draft, index, "searches of " + index.name() + " are already cut over");
+                return IndexVerbs.set(draft, index, "searches of " + index.name() + " are already cut over");
             }
             // It calls off a rollback that waits for a suspended layout, which may never come back.
             // An agent that has started since then reports no layout as serving.
@@ -48,7 +48,7 @@ final class Rebuilds {
     static Outcome approve(Draft draft, String name) {
         return beforeContract(draft.state(), name, index -> {
             Gates.require(Gates.approve(Subject.of(draft.state(), index)));
-            return Indexes.set(
+            return IndexVerbs.set(
                     draft,
                     index.withMigration(index.running().withApproval()),
                     Migrations.approvalInWords(index.running()));
@@ -74,7 +74,7 @@ final class Rebuilds {
             throw ProblemException.refused(
                     "not_clearing",
                     name + " is not dropping the old layout of index "
-                            + Indexes.running(draft.state(), name).name() + ", which it does last in its contract",
+                            + IndexVerbs.running(draft.state(), name).name() + ", which it does last in its contract",
                     "run: switchback status " + name);
         }
         return stopAwaiting(draft, ended);
@@ -86,7 +86,7 @@ final class Rebuilds {
         if (ended != null && !ended.contracted()) {
             return command.detach() ? stopAwaiting(draft, ended) : alreadyEnded(ended);
         }
-        Index index = Indexes.running(draft.state(), name);
+        Index index = IndexVerbs.running(draft.state(), name);
         IndexOrders.Attached own = index.own();
         if (own == null) {
             return removeFirst(draft, index, command);
@@ -111,7 +111,7 @@ final class Rebuilds {
         }
         IndexMigration migration = index.running();
         if (!command.all() && (!command.detach() || migration.detached())) {
-            return Indexes.set(
+            return IndexVerbs.set(
                     draft, index, back + (migration.detached() ? ", and " + name + " is detached" : "") + lost);
         }
         boolean awaited = command.all() && !command.detach();
@@ -120,11 +120,11 @@ final class Rebuilds {
                         .map(layout -> name.equals(layout.migration()) ? layout.withAwaited(awaited) : layout))
                 : index.sendingOut(leaving(migration.work().layout(), name, awaited));
         return command.all()
-                ? Indexes.set(
+                ? IndexVerbs.set(
                         draft,
                         IndexSteps.end(draft, next, false),
                         "rolling back " + name + ", and removing its layout" + lost)
-                : Indexes.set(
+                : IndexVerbs.set(
                         draft,
                         next.withMigration(new IndexMigration(migration.work(), true, null, null)),
                         "detaching the layout of " + name + "; " + back + lost);
@@ -167,7 +167,7 @@ final class Rebuilds {
         return draft.state()
                 .search()
                 .clearing(name)
-                .map(index -> Indexes.set(
+                .map(index -> IndexVerbs.set(
                         draft,
                         index.withLeaving(index.leaving().stream()
                                 .map(layout -> name.equals(layout.migration()) ? layout.unawaited() : layout)),
@@ -191,11 +191,11 @@ final class Rebuilds {
         if (ended != null && ended.contracted()) {
             return alreadyEnded(ended);
         }
-        Index index = Indexes.running(state, name);
+        Index index = IndexVerbs.running(state, name);
         if (index.own() == null) {
             throw firstLayout(index, "run: switchback status " + name);
         }
-        Indexes.refuseIfDetached(index);
+        IndexVerbs.refuseIfDetached(index);
         return step.apply(index);
     }
 

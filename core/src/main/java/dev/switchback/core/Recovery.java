@@ -6,7 +6,7 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexSighting;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
@@ -148,7 +148,7 @@ public final class Recovery {
     }
 
     /** Keeps the highest epoch that any look has found on a link's old server. */
-    static Sighting withOldEpoch(Shard link, Sighting next, ShardReport report) {
+    static Sighting withOldEpoch(ShardRecord link, Sighting next, ShardReport report) {
         return next.with(Objects.requireNonNull(next.servers())
                 .withOldEpoch(Stream.of(link.servers().oldEpoch(), report.oldEpoch())
                         .filter(Objects::nonNull)
@@ -162,7 +162,7 @@ public final class Recovery {
      * operator may vouch for it, once its epoch is known and unless a link shows that the move went further.
      */
     static void endForDetach(Draft draft, Dataset dataset, boolean vouched) {
-        Predicate<Shard> asKnown = link -> {
+        Predicate<ShardRecord> asKnown = link -> {
             Epoch alone = link.servers().oldEpoch();
             return !link.aheadOfLog()
                     && !Detaches.isHeld(dataset, link)
@@ -170,7 +170,7 @@ public final class Recovery {
                             ? link.seen().facts() != null
                             : !alone.isAfter(link.intent().epoch()));
         };
-        Predicate<Shard> inThisMove = link -> {
+        Predicate<ShardRecord> inThisMove = link -> {
             ShardFacts facts = link.seen().facts();
             return facts == null
                     ? link.servers().oldEpoch() != null
@@ -188,12 +188,12 @@ public final class Recovery {
 
     /** A release keeps only a shard's own layout, so that must be the one that serves, and the only one that takes SQL. */
     static void endForRelease(Draft draft, Dataset dataset) {
-        Predicate<Shard> losesNothing = shard -> {
+        Predicate<ShardRecord> losesNothing = shard -> {
             ShardFacts facts = shard.seen().facts();
             return facts != null
                     && facts.move() == null
                     && (facts.mirror() == null || !facts.mirror().open())
-                    && Shard.count(facts.routes(), facts.layout())
+                    && ShardRecord.count(facts.routes(), facts.layout())
                             == facts.routes().size();
         };
         if (dataset.logIsBehind() && dataset.shards().stream().allMatch(losesNothing)) {
@@ -206,10 +206,10 @@ public final class Recovery {
      * has late looks at that address count for nothing.
      */
     static void forgetAddress(Draft draft, Dataset dataset, int number) {
-        Shard shard = dataset.shards().get(number);
+        ShardRecord shard = dataset.shards().get(number);
         if (shard.aheadOfLog()
                 && !awaits(draft.state(), dataset.name())
-                && dataset.shards().stream().filter(Shard::aheadOfLog).count() == 1) {
+                && dataset.shards().stream().filter(ShardRecord::aheadOfLog).count() == 1) {
             Epoch epoch = leap(draft, dataset, dataset.nameOf(shard) + " has another address");
             draft.emit(new Event.IntentsSet(
                     dataset.name(), epoch, Map.of(number, shard.intent().admitting("", epoch))));
@@ -249,7 +249,7 @@ public final class Recovery {
     }
 
     /** Empty if no command that the state has the plan for leads to these facts. */
-    private static Optional<Found> stageOf(Dataset dataset, Shard shard, ShardFacts facts) {
+    private static Optional<Found> stageOf(Dataset dataset, ShardRecord shard, ShardFacts facts) {
         Migration migration = dataset.migration();
         if (facts.move() != null && !dataset.moving() && (dataset.ending() == null || shard.aheadOfLog())) {
             return Optional.empty();
@@ -271,7 +271,8 @@ public final class Recovery {
                     .filter(_ -> (old || facts.layout().equals(migration.layoutId()))
                             && (alone || !dataset.isIn(Stage.DETACHED)));
         }
-        if (Shard.count(facts.routes(), migration.layoutId()) == facts.routes().size()) {
+        if (ShardRecord.count(facts.routes(), migration.layoutId())
+                == facts.routes().size()) {
             return Optional.of(Found.CONTRACTED);
         }
         return Optional.of(Found.DISCARDED).filter(_ -> old && !dataset.moving());
@@ -285,7 +286,7 @@ public final class Recovery {
         }
         List<Found> found = new ArrayList<>();
         Epoch highest = IndexRecovery.highestEpoch(draft.state(), name).max(dataset.epoch());
-        for (Shard shard : dataset.shards()) {
+        for (ShardRecord shard : dataset.shards()) {
             ShardFacts facts = shard.seen().facts();
             if (facts != null) {
                 found.add(stageOf(dataset, shard, facts).orElseThrow());
@@ -311,7 +312,7 @@ public final class Recovery {
         return true;
     }
 
-    private static Intent intent(Dataset dataset, Shard shard, Found outcome, Epoch epoch) {
+    private static Intent intent(Dataset dataset, ShardRecord shard, Found outcome, Epoch epoch) {
         Intent known = shard.intent();
         ShardFacts facts = shard.seen().facts();
         if (outcome != Found.AS_KNOWN) {

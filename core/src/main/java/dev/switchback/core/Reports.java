@@ -4,7 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
@@ -34,7 +34,7 @@ final class Reports {
                     sightings(before, byDataset.getOrDefault(before.name(), List.of()), recovering);
             if (!changed.isEmpty()) {
                 draft.emit(new Event.ShardsSeen(before.name(), changed));
-                Suspensions.notePossibleLoss(draft, before);
+                MoveSuspensions.notePossibleLoss(draft, before);
             }
             if (recovering ? !Recovery.reconcile(draft, before.name()) : changed.isEmpty()) {
                 continue;
@@ -42,7 +42,7 @@ final class Reports {
             if (!draft.state().dataset(before.name()).logIsBehind()) {
                 Contracts.resumeForRestored(draft, draft.state().dataset(before.name()));
                 acceptDeclines(draft, draft.state().dataset(before.name()));
-                Suspensions.advance(draft, before.name());
+                MoveSuspensions.advance(draft, before.name());
                 readmit(draft, draft.state().dataset(before.name()));
                 Contracts.repeatDeclined(draft, draft.state().dataset(before.name()));
             }
@@ -61,8 +61,9 @@ final class Reports {
                     || dataset.reportsCountFrom().isAfter(report.ordersEpoch())) {
                 continue;
             }
-            Shard known = dataset.shards().get(report.shard());
-            Shard shard = new Shard(known.number(), known.intent(), changed.getOrDefault(known.number(), known.seen()));
+            ShardRecord known = dataset.shards().get(report.shard());
+            ShardRecord shard =
+                    new ShardRecord(known.number(), known.intent(), changed.getOrDefault(known.number(), known.seen()));
             Sighting next = Looks.after(dataset, shard, report);
             changed.put(
                     shard.number(), recovering && dataset.moving() ? Recovery.withOldEpoch(shard, next, report) : next);
@@ -83,7 +84,7 @@ final class Reports {
         }
         Map<Integer, Intent> intents = new TreeMap<>();
         List<String> decliners = new ArrayList<>();
-        for (Shard shard : dataset.shards()) {
+        for (ShardRecord shard : dataset.shards()) {
             Intent intent = shard.intent();
             List<Route> held = Looks.later(intent.routes(), shard.seen().routes());
             if (!held.equals(intent.routes())) {
@@ -108,7 +109,8 @@ final class Reports {
     }
 
     private static void readmit(Draft draft, Dataset dataset) {
-        Predicate<Shard> needy = shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
+        Predicate<ShardRecord> needy =
+                shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
         List<String> names = dataset.namesOf(needy);
         if (!names.isEmpty()) {
             boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
@@ -134,8 +136,8 @@ final class Reports {
     }
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
-    private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
-        if (Suspensions.readmitsWhileOpen(dataset, link) || Detaches.isUnvouched(dataset, link)) {
+    private static boolean mayBeReadmitted(Dataset dataset, ShardRecord link) {
+        if (MoveSuspensions.readmitsWhileOpen(dataset, link) || Detaches.isUnvouched(dataset, link)) {
             return false;
         }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)
@@ -145,7 +147,7 @@ final class Reports {
                         .isEmpty();
     }
 
-    static boolean needsReadmit(Shard shard) {
+    static boolean needsReadmit(ShardRecord shard) {
         ShardFacts facts = shard.seen().facts();
         Intent.Readmit last = shard.intent().readmit();
         return facts != null

@@ -26,7 +26,7 @@ public final class Rules {
                 case Input.Preview preview -> outcome = Migrations.preview(new Draft(state, now), preview);
                 case Input.PreviewIndex preview -> outcome = IndexStarts.preview(new Draft(state, now), preview);
                 case Input.Detach due -> Detaches.unasked(draft, due);
-                case Input.Suspend due -> Suspensions.unasked(draft, due);
+                case Input.Suspend due -> MoveSuspensions.unasked(draft, due);
                 case Input.Observe observe -> {
                     Freezes.follow(draft);
                     Agents.mark(draft, observe.live());

@@ -1,7 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,11 +20,12 @@ final class ShardBlockers {
 
     private record Found(String shard, Blocker blocker) {}
 
-    static List<Blocker> where(Dataset dataset, Predicate<Shard> shards, Blocker blocker) {
+    static List<Blocker> where(Dataset dataset, Predicate<ShardRecord> shards, Blocker blocker) {
         return of(dataset, shards, _ -> List.of(blocker));
     }
 
-    static List<Blocker> of(Dataset dataset, Predicate<Shard> shards, Function<Shard, List<Blocker>> blockers) {
+    static List<Blocker> of(
+            Dataset dataset, Predicate<ShardRecord> shards, Function<ShardRecord, List<Blocker>> blockers) {
         return dataset.shards().stream()
                 .filter(shards)
                 .flatMap(shard ->

@@ -7,8 +7,8 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.RollEntry;
-import dev.switchback.core.state.Search;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.SearchState;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Route;
@@ -72,8 +72,8 @@ public final class Statuses {
 
     /** Of a migration or an index. Fails with a 404 for an unknown name. */
     public MigrationStatus migration(String name) {
-        Search search = state.search();
-        if (Names.isOfSearch(state, name)) {
+        SearchState search = state.search();
+        if (NameRules.isOfSearch(state, name)) {
             return search.migrating(name)
                     .map(this::running)
                     .or(() -> search.named(name).map(this::index))
@@ -100,7 +100,7 @@ public final class Statuses {
     private MigrationStatus running(Dataset dataset) {
         Migration migration = dataset.running();
         Work work = new Work(dataset, progress);
-        Standing standing = new Standing(dataset);
+        MigrationStanding standing = new MigrationStanding(dataset);
         Set<Blocker> blockers = new LinkedHashSet<>(work.halts());
         Next next = null;
         if (dataset.moving()) {
@@ -127,7 +127,7 @@ public final class Statuses {
                 work.etaSeconds(),
                 dataset.slices(),
                 dataset.shards().stream()
-                        .mapToInt(shard -> Shard.count(shard.seen().routes(), migration.layoutId()))
+                        .mapToInt(shard -> ShardRecord.count(shard.seen().routes(), migration.layoutId()))
                         .sum(),
                 state.routers().size(),
                 Roll.confirming(state, dataset),
@@ -312,7 +312,7 @@ public final class Statuses {
     private List<ClusterStatus.AgentStatus> agents() {
         Map<String, Set<String>> shards = new HashMap<>();
         for (Dataset dataset : state.datasets().values()) {
-            for (Shard shard : dataset.shards()) {
+            for (ShardRecord shard : dataset.shards()) {
                 Agents.ranked(state, dataset, shard).stream()
                         .findFirst()
                         .ifPresent(agent -> shards.computeIfAbsent(agent.name(), _ -> new LinkedHashSet<>())

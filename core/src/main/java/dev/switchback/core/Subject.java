@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Reversible;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -25,15 +25,15 @@ sealed interface Subject {
     LayoutId layoutId();
 
     /** How far the layout has come on this shard, if the shard holds it. */
-    Optional<MirrorFacts> held(Shard shard);
+    Optional<MirrorFacts> held(ShardRecord shard);
 
     /** The epoch of the orders that this shard should have applied. */
-    Epoch intent(Shard shard);
+    Epoch intent(ShardRecord shard);
 
     /** The epoch of an intent that this shard has yet to report. */
-    Optional<Epoch> unreported(Shard shard);
+    Optional<Epoch> unreported(ShardRecord shard);
 
-    boolean storeIsLost(Shard shard);
+    boolean storeIsLost(ShardRecord shard);
 
     /** Words for {@link #storeIsLost}. */
     String loss();
@@ -52,14 +52,14 @@ sealed interface Subject {
     /** The epoch that every router must have confirmed before contract. The other kind's steps do not raise it. */
     Epoch toConfirm();
 
-    Optional<Progress.Heard> heard(Progress progress, Shard shard);
+    Optional<Progress.Heard> heard(Progress progress, ShardRecord shard);
 
     /** What a suspension of the layout holds against a step towards it, unless each shard's facts say that. */
     default List<Blocker> suspension() {
         return List.of();
     }
 
-    default MirrorFacts mirror(Shard shard) {
+    default MirrorFacts mirror(ShardRecord shard) {
         return held(shard).orElseGet(() -> MirrorFacts.untouched(layoutId()));
     }
 
@@ -93,24 +93,24 @@ sealed interface Subject {
 
         /** Facts about an earlier migration's layout count for nothing. */
         @Override
-        public Optional<MirrorFacts> held(Shard shard) {
+        public Optional<MirrorFacts> held(ShardRecord shard) {
             return Optional.ofNullable(shard.seen().facts())
                     .map(ShardFacts::mirror)
                     .filter(mirror -> mirror.layout().equals(layoutId()));
         }
 
         @Override
-        public Epoch intent(Shard shard) {
+        public Epoch intent(ShardRecord shard) {
             return shard.intent().epoch();
         }
 
         @Override
-        public Optional<Epoch> unreported(Shard shard) {
+        public Optional<Epoch> unreported(ShardRecord shard) {
             return shard.reported() ? Optional.empty() : Optional.of(intent(shard));
         }
 
         @Override
-        public boolean storeIsLost(Shard shard) {
+        public boolean storeIsLost(ShardRecord shard) {
             return dataset.moving() && shard.servers().newIsLost();
         }
 
@@ -145,7 +145,7 @@ sealed interface Subject {
         }
 
         @Override
-        public Optional<Progress.Heard> heard(Progress progress, Shard shard) {
+        public Optional<Progress.Heard> heard(Progress progress, ShardRecord shard) {
             return progress.of(dataset.name(), shard.number());
         }
     }
@@ -159,7 +159,7 @@ sealed interface Subject {
 
         /** An index has nothing to build after its copy. */
         @Override
-        public Optional<MirrorFacts> held(Shard shard) {
+        public Optional<MirrorFacts> held(ShardRecord shard) {
             return index.held(dataset.feederOf(shard), layoutId)
                     .map(facts -> new MirrorFacts(
                             layoutId,
@@ -172,12 +172,12 @@ sealed interface Subject {
         }
 
         @Override
-        public Epoch intent(Shard shard) {
+        public Epoch intent(ShardRecord shard) {
             return index.epoch();
         }
 
         @Override
-        public Optional<Epoch> unreported(Shard shard) {
+        public Optional<Epoch> unreported(ShardRecord shard) {
             Epoch added = new Epoch(layoutId.value());
             if (!index.reported(dataset.feederOf(shard))) {
                 return Optional.of(index.epoch());
@@ -192,7 +192,7 @@ sealed interface Subject {
         }
 
         @Override
-        public boolean storeIsLost(Shard shard) {
+        public boolean storeIsLost(ShardRecord shard) {
             return index.seen().get(dataset.feederOf(shard)).storeIsLost();
         }
 
@@ -233,7 +233,7 @@ sealed interface Subject {
         }
 
         @Override
-        public Optional<Progress.Heard> heard(Progress progress, Shard shard) {
+        public Optional<Progress.Heard> heard(Progress progress, ShardRecord shard) {
             return progress.ofIndex(index.name(), dataset.feederOf(shard));
         }
     }

@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.Trial;
@@ -108,7 +108,7 @@ public final class Takeovers {
     private static List<Need> needs(State state, Progress progress) {
         List<Need> needs = new ArrayList<>();
         for (Dataset dataset : state.datasets().values()) {
-            for (Shard shard : dataset.shards()) {
+            for (ShardRecord shard : dataset.shards()) {
                 needs.add(new Need(
                         new Trial(dataset.name(), shard.number()),
                         dataset.nameOf(shard),
@@ -117,7 +117,7 @@ public final class Takeovers {
         }
         for (Index index : state.search().indexes().values()) {
             Dataset dataset = state.dataset(index.dataset());
-            for (Shard shard : dataset.shards()) {
+            for (ShardRecord shard : dataset.shards()) {
                 needs.add(new Need(
                         new Trial(dataset.name(), 0, index.name()),
                         storeOf(index),
@@ -129,7 +129,7 @@ public final class Takeovers {
         return needs;
     }
 
-    private static boolean isOutOfReach(Progress progress, Dataset dataset, Shard shard) {
+    private static boolean isOutOfReach(Progress progress, Dataset dataset, ShardRecord shard) {
         return progress.of(dataset.name(), shard.number())
                 .filter(heard -> heard.recent()
                         && heard.reach() != Progress.Reach.ALL
@@ -147,7 +147,7 @@ public final class Takeovers {
                 .isPresent();
     }
 
-    private static List<Agent> candidates(State state, Dataset dataset, Shard shard) {
+    private static List<Agent> candidates(State state, Dataset dataset, ShardRecord shard) {
         return Agents.ranked(state, dataset, shard).stream()
                 .limit(1 + DEPUTIES)
                 .filter(Agent::live)

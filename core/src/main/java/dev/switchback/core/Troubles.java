@@ -3,7 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -59,8 +59,8 @@ public final class Troubles {
                         .toList());
     }
 
-    private static Blocker suspension(Progress progress, Dataset dataset, Shard link) {
-        Blocker suspended = Suspensions.blocker(dataset, link);
+    private static Blocker suspension(Progress progress, Dataset dataset, ShardRecord link) {
+        Blocker suspended = MoveSuspensions.blocker(dataset, link);
         return progress.of(dataset.name(), link.number())
                 .filter(Progress.Heard::recent)
                 .map(heard -> heard.figures().waiting())
@@ -104,8 +104,8 @@ public final class Troubles {
                     .filter(heard -> heard.recent() && !dataset.shapedAt().isAfter(heard.ordersEpoch()))
                     .map(heard -> heard.figures().waiting())
                     .filter(blocker -> OUTAGES.contains(blocker.code()))
-                    .filter(blocker ->
-                            !Suspensions.isSuspended(shard) || !blocker.code().equals(Blocker.MIRROR_UNAVAILABLE))
+                    .filter(blocker -> !MoveSuspensions.isSuspended(shard)
+                            || !blocker.code().equals(Blocker.MIRROR_UNAVAILABLE))
                     .map(blocker -> Blocker.of(
                             blocker.code(),
                             "its routed writes and its steps wait: " + blocker.message(),
@@ -119,7 +119,7 @@ public final class Troubles {
             return Stream.concat(outage, restart).limit(1).toList();
         }));
         troubles.addAll(ShardBlockers.of(
-                dataset, Suspensions::isSuspended, link -> List.of(suspension(progress, dataset, link))));
+                dataset, MoveSuspensions::isSuspended, link -> List.of(suspension(progress, dataset, link))));
         state.search().indexesOf(dataset.name()).forEach(index -> {
             troubles.addAll(IndexSuspensions.blockers(index));
             troubles.addAll(index(progress, dataset, index));

@@ -5,7 +5,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Leaving;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -134,7 +134,7 @@ public final class Views {
                 index.seen().getFirst().lastSwitch());
     }
 
-    private static List<String> agentsOf(State state, Dataset dataset, Shard shard) {
+    private static List<String> agentsOf(State state, Dataset dataset, ShardRecord shard) {
         return Agents.ranked(state, dataset, shard).stream()
                 .limit(AGENTS_PER_SHARD)
                 .map(Agent::url)

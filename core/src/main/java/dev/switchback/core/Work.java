@@ -2,7 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShadowFigures;
@@ -149,7 +149,7 @@ final class Work {
     }
 
     /** Absent once the shard's reports have stopped. */
-    Optional<ShardProgress> figures(Shard shard) {
+    Optional<ShardProgress> figures(ShardRecord shard) {
         return ofMigration(shard).filter(Progress.Heard::recent).map(Progress.Heard::figures);
     }
 
@@ -190,7 +190,7 @@ final class Work {
                 .orElse(null);
     }
 
-    private Optional<Progress.Heard> outage(Shard shard, Duration limit) {
+    private Optional<Progress.Heard> outage(ShardRecord shard, Duration limit) {
         return heard(shard)
                 .filter(heard -> heard.recent()
                         && heard.lasted().compareTo(limit) >= 0
@@ -210,18 +210,18 @@ final class Work {
         // Writes already go on without a suspended store, and a detach would throw its copy away.
         boolean writesGoOn = dataset.shards().stream()
                 .filter(link -> outage(link, Duration.ZERO).isPresent())
-                .allMatch(Suspensions::isSuspended);
+                .allMatch(MoveSuspensions::isSuspended);
         if (writesGoOn || dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
             return null;
         }
         return migration.removing() ? Next.removeWithoutStore(migration.name()) : Next.detach(migration.name());
     }
 
-    private long rate(Shard shard) {
+    private long rate(ShardRecord shard) {
         return figures(shard).map(ShardProgress::recordsPerSecond).orElse(0L);
     }
 
-    List<Blocker> delays(Shard shard) {
+    List<Blocker> delays(ShardRecord shard) {
         Optional<ShardProgress> recent =
                 heard(shard).filter(Progress.Heard::recent).map(Progress.Heard::figures);
         if (recent.isEmpty()) {
@@ -240,13 +240,13 @@ final class Work {
     }
 
     /** Leaves out figures from before this migration began. */
-    private Optional<Progress.Heard> ofMigration(Shard shard) {
+    private Optional<Progress.Heard> ofMigration(ShardRecord shard) {
         return heard(shard)
                 .filter(heard ->
                         heard.ordersEpoch().value() >= subject.layoutId().value());
     }
 
-    private Optional<Progress.Heard> heard(Shard shard) {
+    private Optional<Progress.Heard> heard(ShardRecord shard) {
         return subject.heard(progress, shard)
                 .filter(heard -> !dataset.shapedAt().isAfter(heard.ordersEpoch()));
     }

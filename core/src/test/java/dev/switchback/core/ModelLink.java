@@ -1,6 +1,6 @@
 package dev.switchback.core;
 
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -191,7 +191,7 @@ final class ModelLink {
             mirror = contracting ? null : mirror;
             inDoubt = detached = suspended = false;
             inStepAt = epoch;
-            served |= Shard.count(routes, migration.layout().id()) > 0;
+            served |= ShardRecord.count(routes, migration.layout().id()) > 0;
         } else {
             verify(migration);
         }

@@ -188,7 +188,7 @@ final class MoveScenario {
     /** Does what the leader does at each tick. */
     MoveScenario tick() {
         Detaches.due(rules.state, rules.progress()).forEach(rules::input);
-        Suspensions.due(rules.state, rules.progress()).forEach(rules::input);
+        MoveSuspensions.due(rules.state, rules.progress()).forEach(rules::input);
         return this;
     }
 

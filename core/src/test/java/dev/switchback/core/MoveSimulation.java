@@ -154,7 +154,7 @@ final class MoveSimulation {
         if (Scenario.codes(world.status().blockers()).contains("old_store_restarted")) {
             return pick(List.of(MoveScenario.VOUCH, MoveScenario.DETACH, start));
         }
-        return switch (String.valueOf(new Standing(rules.state.dataset(DATASET)).nextCommand(false))) {
+        return switch (String.valueOf(new MigrationStanding(rules.state.dataset(DATASET)).nextCommand(false))) {
             case "switchback start FILE" -> start;
             case "switchback repair move" -> new Command.Repair(MOVE, MigrationOrders.RepairSource.AUTHORITY);
             case "switchback cutover move" -> MoveScenario.CUTOVER;

@@ -3,7 +3,7 @@ package dev.switchback.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -71,8 +71,8 @@ class PortGateTest {
 
     private List<Integer> slicesCutOver() {
         return dataset().shards().stream()
-                .map(link ->
-                        Shard.count(link.intent().routes(), dataset().running().layoutId()))
+                .map(link -> ShardRecord.count(
+                        link.intent().routes(), dataset().running().layoutId()))
                 .toList();
     }
 

@@ -3,7 +3,7 @@ package dev.switchback.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.state.Event;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.ClusterStatus;
@@ -47,7 +47,7 @@ class RulesPropertiesTest {
 
         Scenario rules = simulation.world.rules;
         assertThat(rules.statuses().cluster(null).migrations()).noneMatch(MigrationStatus::busy);
-        assertThat(rules.state.dataset(Scenario.DATASET).shards()).allMatch(Shard::reported);
+        assertThat(rules.state.dataset(Scenario.DATASET).shards()).allMatch(ShardRecord::reported);
         assertThat(rules.orders().leftovers()).isNull();
         assertThat(State.EMPTY.apply(stored(rules.log)))
                 .isEqualTo(rules.state)

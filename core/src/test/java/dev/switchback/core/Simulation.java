@@ -4,7 +4,7 @@ import static dev.switchback.core.Scenario.DATASET;
 import static dev.switchback.core.Scenario.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
@@ -130,7 +130,7 @@ final class Simulation {
                     new Command.Pause(SPLIT),
                     new Command.Resume(SPLIT)));
         }
-        return switch (String.valueOf(new Standing(scenario.state.dataset(DATASET)).nextCommand(false))) {
+        return switch (String.valueOf(new MigrationStanding(scenario.state.dataset(DATASET)).nextCommand(false))) {
             case "switchback resume split" -> new Command.Resume(SPLIT);
             case "switchback repair split" -> Scenario.REPAIR;
             case "switchback cutover split" -> Scenario.CUTOVER;
@@ -187,7 +187,7 @@ final class Simulation {
                 handedOff(scenario.state.at());
             }
             case Command.Rollback _ -> {
-                if (!before.dataset(DATASET).shards().stream().allMatch(Shard::reported)) {
+                if (!before.dataset(DATASET).shards().stream().allMatch(ShardRecord::reported)) {
                     reached.add(Branch.OVERTAKING_ROLLBACK);
                 }
                 handedOff(Instant.MAX);

@@ -1,8 +1,8 @@
 package dev.switchback.fleet;
 
-import static dev.switchback.fleet.Members.unchecked;
+import static dev.switchback.fleet.FleetMembers.unchecked;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.load.Waiting;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,7 +108,7 @@ public final class Standby {
     private void await(String what, String countQuery) {
         Waiting.until(what, PATIENCE, () -> {
             try (Connection connection = atTheAddress().connect(0)) {
-                return Shards.number(connection, countQuery) > 0;
+                return DirectShards.number(connection, countQuery) > 0;
             } catch (SQLException notYet) {
                 return false;
             }
@@ -119,8 +119,8 @@ public final class Standby {
         List.of(statements).forEach(atTheAddress()::execute);
     }
 
-    private Shards atTheAddress() {
-        return new Shards(List.of("postgresql://%s:%s@%s:%d/%s"
+    private DirectShards atTheAddress() {
+        return new DirectShards(List.of("postgresql://%s:%s@%s:%d/%s"
                 .formatted(
                         FleetFile.SUPERUSER,
                         fleet.superuserPassword(),

@@ -2,7 +2,7 @@ package dev.switchback.lab;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
@@ -13,8 +13,8 @@ import dev.switchback.lab.job.Reindex;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.lab.load.SearchLoad;
-import dev.switchback.lab.load.Tokens;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -72,7 +72,7 @@ final class IndexStory implements AutoCloseable {
     void handOver(String verb) {
         OperatorCall call = job.step(verb);
         FleetInfo fleet = rig.fleet();
-        var total = new Web(fleet.routers().getFirst(), Tokens.of(fleet))
+        var total = new Web(fleet.routers().getFirst(), FleetToken.of(fleet))
                 .call("POST", SearchLoad.PATH, NEILL)
                 .at("/hits/total");
         long found = total.path("value").asLong();
@@ -89,7 +89,7 @@ final class IndexStory implements AutoCloseable {
         job.checkpoint(Layouts.BOTH);
         job.operator().run("approve", job.migration());
         job.contract();
-        List<String> indexes = SearchServer.of(rig.fleet()).indexes(Documents.INDEX + "-*");
+        List<String> indexes = SearchServer.of(rig.fleet()).indexes(ExpectedDocuments.INDEX + "-*");
         if (indexes.size() != 1) {
             throw new IllegalStateException("contract left the indexes " + indexes);
         }

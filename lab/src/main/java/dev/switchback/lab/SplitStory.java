@@ -2,13 +2,13 @@ package dev.switchback.lab;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.ApiClient;
 import java.net.URI;
 import java.sql.Connection;
@@ -82,9 +82,9 @@ record SplitStory(Narrator narrator, int writesPerSecond) {
     }
 
     private static void writeSql(Rig rig, String sql) {
-        Shards shards = rig.shards();
+        DirectShards shards = rig.shards();
         try (Connection connection = shards.connect(SQL_EMPLOYEE % shards.count())) {
-            Shards.execute(connection, sql);
+            DirectShards.execute(connection, sql);
         } catch (SQLException e) {
             throw new IllegalStateException(sql + " failed", e);
         }
@@ -92,7 +92,7 @@ record SplitStory(Narrator narrator, int writesPerSecond) {
 
     private static void expectPeriods(Rig rig, String... expected) {
         FleetInfo fleet = rig.fleet();
-        JsonNode record = new ApiClient(List.of(URI.create(fleet.routers().getFirst())), Tokens.of(fleet))
+        JsonNode record = new ApiClient(List.of(URI.create(fleet.routers().getFirst())), FleetToken.of(fleet))
                 .get(Employees.RECORDS_PATH + SQL_EMPLOYEE, JsonNode.class, Duration.ofSeconds(30));
         if (!record.findValuesAsString("period").equals(List.of(expected))) {
             throw new IllegalStateException(

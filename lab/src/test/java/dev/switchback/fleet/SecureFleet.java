@@ -12,7 +12,7 @@ import java.util.Map;
 public final class SecureFleet {
     private static final String SHARD = "main-0";
 
-    private final Members members;
+    private final FleetMembers members;
     private final Folder folder;
     private final FleetFile fleet;
     private final Path certificates;
@@ -20,7 +20,7 @@ public final class SecureFleet {
     /** {@code certificates} is a folder that {@link #makeCertificates} has filled for 127.0.0.1. */
     public SecureFleet(Path dir, Path certificates) throws IOException, InterruptedException {
         this.certificates = certificates;
-        members = Members.create(dir, new FleetSpec(1, 1, 2, Map.of()));
+        members = FleetMembers.create(dir, new FleetSpec(1, 1, 2, Map.of()));
         folder = new Folder(dir);
         fleet = folder.read();
         Path data = folder.data(SHARD);
@@ -37,7 +37,7 @@ public final class SecureFleet {
         List<String> command = new ArrayList<>(
                 List.of(Path.of("../bin/make-certs").toAbsolutePath().toString(), dir.toString()));
         command.addAll(List.of(hosts));
-        Members.run(command.toArray(String[]::new));
+        FleetMembers.run(command.toArray(String[]::new));
         return dir;
     }
 

@@ -78,7 +78,7 @@ final class AgentLink {
      */
     Future<Outcome> call(
             String path, Object message, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
-        AgentCall call = new AgentCall(this, safety, timeout, impatient, share);
+        AgentAttempt call = new AgentAttempt(this, safety, timeout, impatient, share);
         if (!(message instanceof DataRequest request && sentOnChannel(call, request))) {
             open(all.http2(), HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
                     .onComplete(opened -> call.send(opened, message), unreachable -> {
@@ -89,7 +89,7 @@ final class AgentLink {
         return call.outcome();
     }
 
-    private boolean sentOnChannel(AgentCall call, DataRequest request) {
+    private boolean sentOnChannel(AgentAttempt call, DataRequest request) {
         if (channel == null || channel.isClosed()) {
             openChannel();
             return false;

@@ -163,7 +163,7 @@ final class Forwarder {
         }
 
         Future<T> start(Runnable first) {
-            Steps.guarded(result, first);
+            GuardedSteps.guarded(result, first);
             return result.future();
         }
 
@@ -177,8 +177,8 @@ final class Forwarder {
             boolean believedUp = agent.isBelievedUp();
             agent.call(path, message, safety, timeout(), !lostOnce, share)
                     // An agent that has just gone down has left the list, and the next one has its place.
-                    .onSuccess(outcome ->
-                            Steps.guarded(result, () -> decide(outcome, believedUp && !agent.isBelievedUp() ? 0 : 1)));
+                    .onSuccess(outcome -> GuardedSteps.guarded(
+                            result, () -> decide(outcome, believedUp && !agent.isBelievedUp() ? 0 : 1)));
         }
 
         private Duration timeout() {
@@ -247,7 +247,7 @@ final class Forwarder {
                             limits.retryFor().minus(backoff.elapsed()),
                             () -> {
                                 retries.increment();
-                                Steps.guarded(result, this::next);
+                                GuardedSteps.guarded(result, this::next);
                             },
                             () -> giveUp(why)));
         }

@@ -22,7 +22,7 @@ final class Listing {
     private final Forwarder forwarder;
     private final Budget.Share share;
     private final int limit;
-    private final List<Replies.Listed> records = new ArrayList<>();
+    private final List<RecordBodies.Listed> records = new ArrayList<>();
     private final Set<Route> routesUsed = new LinkedHashSet<>();
     private Cursor position;
     private int shards;
@@ -39,7 +39,7 @@ final class Listing {
         return routesUsed;
     }
 
-    Future<Replies.Page> fill() {
+    Future<RecordBodies.Page> fill() {
         Cursor from = position;
         int wanted = Math.min(limit - records.size() + 1, Limits.PAGE_RECORDS);
         Forwarder.ShardCall call =
@@ -58,32 +58,32 @@ final class Listing {
         return forwarder.forward(call, share).compose(this::add);
     }
 
-    private Future<Replies.Page> add(Forwarder.Served served) {
+    private Future<RecordBodies.Page> add(Forwarder.Served served) {
         routesUsed.addAll(served.routes());
         if (served.results().isEmpty()) {
             position = position.at(position.shard() + 1, null);
         }
         for (RecordResult found : served.results()) {
             if (records.size() == limit || pageChars >= Limits.PAGE_BYTES) {
-                return Future.succeededFuture(new Replies.Page(records, position.text()));
+                return Future.succeededFuture(new RecordBodies.Page(records, position.text()));
             }
             List<String> key = Objects.requireNonNull(found.key());
             position = position.at(position.shard(), key);
             if (found.outcome() == RecordResult.Outcome.PASSED) {
                 // There may be far more to pass than one request has time for.
-                return Future.succeededFuture(new Replies.Page(records, position.text()));
+                return Future.succeededFuture(new RecordBodies.Page(records, position.text()));
             }
             String record = found.record();
             String error = record == null ? found.outcome().name().toLowerCase(Locale.ROOT) : null;
-            records.add(new Replies.Listed(key, found.version(), record, error));
+            records.add(new RecordBodies.Listed(key, found.version(), record, error));
             pageChars += record == null ? 0 : record.length();
         }
         if (position.shard() == shards) {
-            return Future.succeededFuture(new Replies.Page(records, null));
+            return Future.succeededFuture(new RecordBodies.Page(records, null));
         }
         // Learning whether more follows would fetch as many bytes again.
         return pageChars >= Limits.PAGE_BYTES
-                ? Future.succeededFuture(new Replies.Page(records, position.text()))
+                ? Future.succeededFuture(new RecordBodies.Page(records, position.text()))
                 : fill();
     }
 

@@ -8,14 +8,14 @@ import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.router.Forwarder.Safety;
-import dev.switchback.router.port.Cluster;
+import dev.switchback.router.port.PortFleet;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Gives the SQL port the routes, and a {@link Forwarder} of its own. */
-final class PortCluster implements Cluster {
+final class PortCluster implements PortFleet {
     private final Routes routes;
     private final Context loop;
     private final Forwarder forwarder;

@@ -25,14 +25,14 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits requests, hands each to an {@link Exchange}, a {@link SearchExchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
+/** Admits requests, hands each to an {@link AdmittedRequest}, a {@link SearchExchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
 final class RecordApi implements Handler<HttpServerRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordApi.class);
 
     /** Under overload nearly every reply is this one. */
     private static final byte[] SHED = Json.bytes(Allowance.SHED);
 
-    private final Roll roll;
+    private final RollMembership roll;
     private final Routes routes;
     private final Budget budget;
     private final Forwarder forwarder;
@@ -43,7 +43,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
     private final Map<Integer, Timer> timersByStatus = new HashMap<>();
 
     RecordApi(
-            Roll roll,
+            RollMembership roll,
             Routes routes,
             Budget budget,
             Forwarder forwarder,
@@ -111,7 +111,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
 
     private Future<Buffer> serveRecords(HttpServerRequest request, Target target, Budget.Share share) {
         String method = allowedMethod(request, target.resource().methods);
-        Exchange exchange = new Exchange(request, target, routes, forwarder, share);
+        AdmittedRequest exchange = new AdmittedRequest(request, target, routes, forwarder, share);
         return switch (target.resource()) {
             case LIST -> exchange.list();
             case ROUTES -> exchange.routes();

@@ -25,13 +25,13 @@ public final class RouterNode implements AutoCloseable {
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
 
     private final NodeServer server;
-    private final Roll roll;
+    private final RollMembership roll;
     private final Budget budget;
     private final @Nullable SqlPort port;
     private final Limits limits;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RouterNode(NodeServer server, Roll roll, Budget budget, @Nullable SqlPort port, Limits limits) {
+    private RouterNode(NodeServer server, RollMembership roll, Budget budget, @Nullable SqlPort port, Limits limits) {
         this.server = server;
         this.roll = roll;
         this.budget = budget;
@@ -46,7 +46,7 @@ public final class RouterNode implements AutoCloseable {
 
     static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql, Limits limits) {
         Routes routes = new Routes();
-        Roll roll = new Roll(config, routes);
+        RollMembership roll = new RollMembership(config, routes);
         Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
@@ -62,7 +62,8 @@ public final class RouterNode implements AutoCloseable {
             if (sql != null) {
                 SessionRoom room = new SessionRoom(budget, limits.connectionBytes());
                 Gauge.builder("switchback.router.sql.bytes", room::usedBytes).register(server.metrics());
-                opened = SqlPort.start(sql, config.tls(), databases, room, new Peers(config, roll), server.metrics());
+                opened = SqlPort.start(
+                        sql, config.tls(), databases, room, new CancelRelay(config, roll), server.metrics());
             }
             SqlPort port = opened;
             Predicate<HttpServerRequest> forPort = port == null ? _ -> false : callsOfNodes(server, port, databases);
@@ -74,7 +75,8 @@ public final class RouterNode implements AutoCloseable {
                         new Turnstile(server.vertx(), server.metrics().counter("switchback.router.connection.pauses"));
                 RecordApi api = new RecordApi(
                         roll, routes, budget, forwarder, services, slowClients, turnstile, server.metrics());
-                Connections connections = new Connections(budget, config.tls() != null, limits.clientTimeout());
+                ClientConnections connections =
+                        new ClientConnections(budget, config.tls() != null, limits.clientTimeout());
                 return request -> {
                     connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
@@ -102,11 +104,11 @@ public final class RouterNode implements AutoCloseable {
             NodeServer server, SqlPort port, RoutedDatabases databases) {
         SessionReports reports = new SessionReports(
                 server, new SessionCensus(databases, port::sessions, port::tryLogin), port::backends);
-        return request -> Peers.servesCancel(request, server.door(), port) || reports.serves(request);
+        return request -> CancelRelay.servesCancel(request, server.door(), port) || reports.serves(request);
     }
 
     /** By the table that the router holds, so no controller has to be up. */
-    private static void admit(HttpServerRequest request, Door door, Routes routes, Roll roll) {
+    private static void admit(HttpServerRequest request, Door door, Routes routes, RollMembership roll) {
         String secret = Door.secretOf(request);
         if (!door.isClusterToken(secret)) {
             Token token = routes.keyring().find(secret);

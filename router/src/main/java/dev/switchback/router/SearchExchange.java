@@ -55,8 +55,8 @@ final class SearchExchange {
     static Buffer reply(SearchReply reply, HttpServerResponse response) {
         response.setStatusCode(reply.status())
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                .putHeader(Replies.LAYOUT, reply.layout())
-                .putHeader(Replies.EPOCH, reply.epoch().toString());
+                .putHeader(RecordBodies.LAYOUT, reply.layout())
+                .putHeader(RecordBodies.EPOCH, reply.epoch().toString());
         return Buffer.buffer(reply.body());
     }
 

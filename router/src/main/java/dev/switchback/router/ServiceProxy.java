@@ -65,7 +65,7 @@ final class ServiceProxy {
     Future<Buffer> forward(HttpServerRequest request, ServiceTarget target, byte[] body, Budget.Share share) {
         Attempts attempts = new Attempts(request, target, Buffer.buffer(body), share);
         return allowance.run(target.service().name(), attempts.write, share, () -> {
-            Steps.guarded(attempts.result, attempts::next);
+            GuardedSteps.guarded(attempts.result, attempts::next);
             return attempts.result.future();
         });
     }
@@ -103,12 +103,12 @@ final class ServiceProxy {
                     .filter(name -> service.backends().containsKey(name) && !askedThisRound.contains(name))
                     .findFirst();
             if (store.isPresent()) {
-                MultiMap stamp =
-                        HttpHeaders.headers().set(Replies.EPOCH, route.epoch().toString());
+                MultiMap stamp = HttpHeaders.headers()
+                        .set(RecordBodies.EPOCH, route.epoch().toString());
                 Stream.concat(authority.stream(), current.layouts().stream())
                         .filter(layout -> store.get().equals(layout.store()))
                         .findFirst()
-                        .ifPresent(layout -> stamp.set(Replies.LAYOUT, layout.name()));
+                        .ifPresent(layout -> stamp.set(RecordBodies.LAYOUT, layout.name()));
                 send(
                         store.get(),
                         URI.create(Objects.requireNonNull(service.backends().get(store.get()))),
@@ -121,7 +121,7 @@ final class ServiceProxy {
                                 + String.join("; ", reasons.values()));
             } else {
                 askedThisRound.clear();
-                vertx.setTimer(backoff.pauseMillis(), _ -> Steps.guarded(result, this::next));
+                vertx.setTimer(backoff.pauseMillis(), _ -> GuardedSteps.guarded(result, this::next));
             }
         }
 
@@ -147,7 +147,7 @@ final class ServiceProxy {
             outcome.onSuccess(ended -> {
                 vertx.cancelTimer(timeout);
                 vertx.cancelTimer(watch);
-                Steps.guarded(result, () -> decide(ended, store, stamp));
+                GuardedSteps.guarded(result, () -> decide(ended, store, stamp));
             });
         }
 

@@ -4,11 +4,11 @@ import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
-import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.Rest;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.agent.worker.WorkTarget;
 import dev.switchback.agent.worker.Worker;
+import dev.switchback.agent.worker.WorkerLoops;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.simulator.pace.PacedAgent;
 import dev.switchback.stores.api.Sessions;
@@ -110,7 +110,7 @@ public final class SimulatedCopies implements PacedAgent {
 
         @Override
         public Duration tendInterval() {
-            return Chores.UNTIL_A_LOOK;
+            return WorkerLoops.UNTIL_A_LOOK;
         }
 
         @Override

@@ -2,8 +2,8 @@ package dev.switchback.controller;
 
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
+import dev.switchback.core.MoveSuspensions;
 import dev.switchback.core.Progress;
-import dev.switchback.core.Suspensions;
 import dev.switchback.core.Takeovers;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
@@ -39,7 +39,7 @@ public final class SimulatedLeader implements Leader {
         inputs.add(new Input.Observe(inbox.looks(), liveness.of(state.agents().keySet())));
         inputs.add(new Input.ObserveIndexes(inbox.indexes().looks()));
         inputs.addAll(Detaches.due(state, inbox));
-        inputs.addAll(Suspensions.due(state, inbox));
+        inputs.addAll(MoveSuspensions.due(state, inbox));
         Takeovers.due(state, inbox, inbox.trials()).ifPresent(inputs::add);
         return inputs;
     }

@@ -4,7 +4,7 @@ import dev.switchback.core.Findings;
 import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
@@ -230,7 +230,7 @@ final class Operator {
     }
 
     private void checkCutover(Dataset before) {
-        for (Shard shard : before.shards()) {
+        for (ShardRecord shard : before.shards()) {
             if (!shard.intent()
                     .equals(control.dataset().shards().get(shard.number()).intent())) {
                 MirrorFacts mirror = shard.mirror(before.running().layoutId());

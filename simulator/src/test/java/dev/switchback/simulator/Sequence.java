@@ -1,7 +1,7 @@
 package dev.switchback.simulator;
 
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
@@ -197,7 +197,7 @@ final class Sequence {
             List<String> codes =
                     operator.status().blockers().stream().map(Blocker::code).toList();
             Violation.unless(!codes.contains("differences"), "P1", "verification found " + operator.status());
-            return world.control.dataset().shards().stream().allMatch(Shard::mirrored) && hasVerdict(codes);
+            return world.control.dataset().shards().stream().allMatch(ShardRecord::mirrored) && hasVerdict(codes);
         });
     }
 
@@ -216,7 +216,7 @@ final class Sequence {
     private boolean isQuiet() {
         Dataset dataset = world.control.dataset();
         MigrationStatus status = operator.status();
-        return dataset.shards().stream().allMatch(Shard::reported) && (status == null || !status.busy());
+        return dataset.shards().stream().allMatch(ShardRecord::reported) && (status == null || !status.busy());
     }
 
     private void await(String what, BooleanSupplier attempt) {

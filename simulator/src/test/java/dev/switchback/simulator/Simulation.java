@@ -1,7 +1,7 @@
 package dev.switchback.simulator;
 
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.simulator.stores.Items;
@@ -168,7 +168,7 @@ final class Simulation {
         Dataset dataset = world.control.dataset();
         return operator.hasContracted()
                 && operator.status().phase() == MigrationStatus.Phase.CONTRACTED
-                && dataset.shards().stream().allMatch(Shard::reported);
+                && dataset.shards().stream().allMatch(ShardRecord::reported);
     }
 
     /** False if a known limit keeps it from happening. */

@@ -3,7 +3,7 @@ package dev.switchback.simulator;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
-import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.SliceId;
@@ -201,7 +201,7 @@ final class World {
 
     /** Follows the log, so that a link counts as suspended from that step until it has reported both stores whole. */
     private void noteSuspensions() {
-        for (Shard link : control.dataset().shards()) {
+        for (ShardRecord link : control.dataset().shards()) {
             if (link.intent().suspension() == Intent.Suspension.IN_FORCE) {
                 suspendedLinks.add(link.number());
             } else if (link.mirrored()) {

@@ -18,12 +18,12 @@ final class AliasGuard {
     private static final Logger LOG = LoggerFactory.getLogger(AliasGuard.class);
     private static final Duration SHUT_INTERVAL = Duration.ofSeconds(2);
 
-    private final Index index;
+    private final ServedIndex index;
     private final Function<LayoutId, Standing> standing;
     private boolean mayBeShut = true;
     private long shutDueNanos = System.nanoTime();
 
-    AliasGuard(Index index, Function<LayoutId, Standing> standing) {
+    AliasGuard(ServedIndex index, Function<LayoutId, Standing> standing) {
         this.index = index;
         this.standing = standing;
     }

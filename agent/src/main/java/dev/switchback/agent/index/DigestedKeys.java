@@ -19,14 +19,14 @@ final class DigestedKeys {
     private static final int MOST_KEPT = 5_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private final Index index;
+    private final ServedIndex index;
     private final IndexLayout layout;
     private final Map<String, List<String>> kept = new HashMap<>();
 
     /** An id is in neither if its document is a tombstone, or is being written. */
     record Found(Map<String, List<String>> keys, Set<String> strangers) {}
 
-    DigestedKeys(Index index, IndexLayout layout) {
+    DigestedKeys(ServedIndex index, IndexLayout layout) {
         this.index = index;
         this.layout = layout;
     }

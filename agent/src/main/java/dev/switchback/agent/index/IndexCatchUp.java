@@ -2,10 +2,10 @@ package dev.switchback.agent.index;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -22,12 +22,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a layout match the records of some shards, with one stream for each, while writes go on. */
-record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
+record IndexCatchUp(ServedIndex index, IndexLayout layout, List<Integer> shards) {
 
     private static final int CHUNK = 1_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    IndexCatchUp(Index index, IndexLayout layout) {
+    IndexCatchUp(ServedIndex index, IndexLayout layout) {
         this(index, layout, IntStream.range(0, index.slicing().shards()).boxed().toList());
     }
 
@@ -101,7 +101,7 @@ record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
     private void onEachShard(IntConsumer work) throws InterruptedException {
         List<Callable<Object>> tasks = shards.stream()
                 .map(shard -> Executors.callable(() -> {
-                    try (var _ = Room.FOR_BACKGROUND.enter()) {
+                    try (var _ = ByteBudget.FOR_BACKGROUND.enter()) {
                         work.accept(shard);
                     }
                 }))

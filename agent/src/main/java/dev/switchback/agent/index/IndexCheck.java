@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexCheck implements AutoCloseable {
 
-    private final Index index;
+    private final ServedIndex index;
     private final int shard;
     private final IndexLayout layout;
     private final IndexSuspects suspects;
@@ -36,7 +36,7 @@ final class IndexCheck implements AutoCloseable {
     private final IndexComparison comparison;
     private final Deque<Listed> unread = new ArrayDeque<>();
 
-    private IndexCheck(Index index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
+    private IndexCheck(ServedIndex index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
         Feed feed = index.feed(shard);
         this.index = index;
         this.shard = shard;
@@ -58,7 +58,7 @@ final class IndexCheck implements AutoCloseable {
     }
 
     /** Absent until every shard has begun the round: the scan must see all their copies. */
-    static Optional<IndexCheck> begin(Index index, int shard, IndexOrders.Attached orders) {
+    static Optional<IndexCheck> begin(ServedIndex index, int shard, IndexOrders.Attached orders) {
         IndexLayout layout = orders.layout();
         StringBuilder history = new StringBuilder();
         for (int other = 0; other < index.slicing().shards(); other++) {

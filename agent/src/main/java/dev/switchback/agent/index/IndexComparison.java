@@ -21,15 +21,19 @@ import java.util.stream.IntStream;
 
 /** Compares a layout's documents with their records at first sight, and passes on those that may differ. */
 record IndexComparison(
-        Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects, DigestedKeys digests) {
+        ServedIndex index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects, DigestedKeys digests) {
 
-    IndexComparison(Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects) {
+    IndexComparison(ServedIndex index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects) {
         this(index, layout, scan, suspects, new DigestedKeys(index, layout));
     }
 
     /** Gives {@code work} the documents of those records that the layout does not hold at these versions, a batch at a time. */
     static void atOtherVersions(
-            Index index, IndexLayout layout, int shard, List<Feed.Stamp> stamps, Consumer<List<Feed.Entry>> work) {
+            ServedIndex index,
+            IndexLayout layout,
+            int shard,
+            List<Feed.Stamp> stamps,
+            Consumer<List<Feed.Entry>> work) {
         List<String> ids =
                 stamps.stream().map(stamp -> Documents.idOf(stamp.key())).toList();
         Map<String, Long> held = index.store().versions(layout, ids);

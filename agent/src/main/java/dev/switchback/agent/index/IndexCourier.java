@@ -1,21 +1,21 @@
 package dev.switchback.agent.index;
 
-import dev.switchback.agent.traffic.Compaction;
-import dev.switchback.agent.traffic.Leeway;
 import dev.switchback.agent.traffic.Outage;
+import dev.switchback.agent.traffic.OutboxDedupe;
+import dev.switchback.agent.traffic.OutboxVacuum;
 import dev.switchback.agent.traffic.Pending;
 import dev.switchback.agent.traffic.Rounds;
-import dev.switchback.agent.traffic.Thinning;
+import dev.switchback.agent.traffic.SlowStoreLimit;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.spec.WhenDown;
-import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.WriteAliases;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,30 +43,30 @@ public final class IndexCourier {
 
     private static final Duration RETRY_FOR = Duration.ofSeconds(1);
 
-    private final Index index;
+    private final ServedIndex index;
     private final Feed feed;
     private final SearchStore store;
     private final IndexLayout layout;
     private final Rounds<Done> rounds;
     private final IndexExcuses excuses;
     private final Outage outage;
-    private final Compaction compaction;
-    private final Satchel satchel = new Satchel(System::nanoTime);
-    private final Thinning thinning = new Thinning();
-    private final Leeway leeway = new Leeway(System::nanoTime);
+    private final OutboxVacuum outboxVacuum;
+    private final PendingDocuments pendingDocuments = new PendingDocuments(System::nanoTime);
+    private final OutboxDedupe dedupe = new OutboxDedupe();
+    private final SlowStoreLimit slowStoreLimit = new SlowStoreLimit(System::nanoTime);
     private volatile boolean detached;
     private final Backlog backlog = new Backlog(System::nanoTime);
     private volatile long lastTakenNanos = System.nanoTime();
     private volatile @Nullable Long drainedAsOfNanos;
 
-    IndexCourier(Index index, int shard, IndexLayout layout, Executor threads) {
+    IndexCourier(ServedIndex index, int shard, IndexLayout layout, Executor threads) {
         this.index = index;
         this.feed = index.feed(shard);
         this.store = index.store();
         this.layout = layout;
         this.excuses = new IndexExcuses(index, shard, layout.id(), threads);
         this.outage = new Outage("the index " + layout.concreteIndex());
-        this.compaction = new Compaction(feed::compact);
+        this.outboxVacuum = new OutboxVacuum(feed::compact);
         this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::carry);
     }
 
@@ -86,7 +86,9 @@ public final class IndexCourier {
 
     private CompletableFuture<Done> settle(List<List<String>> keys, Feed.@Nullable Entry handed, Duration patience) {
         return excuses.cover(
-                handed == null ? rounds.next(keys, patience) : satchel.add(handed, () -> rounds.next(keys, patience)));
+                handed == null
+                        ? rounds.next(keys, patience)
+                        : pendingDocuments.add(handed, () -> rounds.next(keys, patience)));
     }
 
     /** The same, with no exception for a layout that is suspended. */
@@ -125,8 +127,8 @@ public final class IndexCourier {
         return outage;
     }
 
-    Leeway leeway() {
-        return leeway;
+    SlowStoreLimit slowStoreLimit() {
+        return slowStoreLimit;
     }
 
     /** Whether the layout has all but the writes of the last {@code moment}. */
@@ -149,8 +151,8 @@ public final class IndexCourier {
     }
 
     void compactIfDue() {
-        compaction.runIfDue();
-        thinning.runIfDue(outage.lasting(WhenDown.SUSPEND_AFTER).isPresent(), () -> {
+        outboxVacuum.runIfDue();
+        dedupe.runIfDue(outage.lasting(WhenDown.SUSPEND_AFTER).isPresent(), () -> {
             feed.thin(layout.id());
             if (feed.suspensions(layout.id()).overflow(ENTRIES_KEPT)) {
                 feed.compact();
@@ -217,7 +219,9 @@ public final class IndexCourier {
     /** A rejected document is sent again, shorter each time, and at last as a tombstone. */
     private boolean write(List<Feed.Entry> entries, Map<Feed.Stamp, Shortening> shortenings) {
         Map<Integer, SearchStore.Refusal> refusals = store.write(
-                layout, entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST), documentsOf(entries));
+                layout,
+                entries.stream().mapToLong(Feed.Entry::door).min().orElse(WriteAliases.FIRST),
+                documentsOf(entries));
         List<Feed.Entry> misfits = new ArrayList<>(
                 entries.stream().filter(entry -> entry.failure() != null).toList());
         List<Feed.Entry> rejected = new ArrayList<>();
@@ -231,7 +235,7 @@ public final class IndexCourier {
             }
         });
         boolean landed;
-        try (var _ = Room.besideTheLastRead()) {
+        try (var _ = ByteBudget.besideTheLastRead()) {
             landed = conflicts.isEmpty() || overcome(conflicts, misfits);
         }
         if (!misfits.isEmpty()) {
@@ -289,7 +293,7 @@ public final class IndexCourier {
         if (outage.hasFailed() && index.orders().suspends(layout.id())) {
             LockSupport.parkNanos(REST_WHILE_SUSPENDED.toNanos());
         }
-        Satchel.Load load = satchel.unload();
+        PendingDocuments.Load load = pendingDocuments.unload();
         if (detached) {
             outage.end();
             round.answer(new Done());
@@ -297,13 +301,13 @@ public final class IndexCourier {
             carryOutbox(round, load);
         } else {
             land(round, load, List.of(), System.nanoTime());
-            if (satchel.isDueToClear()) {
+            if (pendingDocuments.isDueToClear()) {
                 clear();
             }
         }
     }
 
-    private void carryOutbox(Rounds<Done>.Round round, Satchel.Load load) {
+    private void carryOutbox(Rounds<Done>.Round round, PendingDocuments.Load load) {
         long began = System.nanoTime();
         List<List<String>> awaited = backlog.exists() ? round.keys() : List.of();
         List<List<String>> first = awaited.stream().distinct().toList();
@@ -331,14 +335,15 @@ public final class IndexCourier {
     }
 
     /** Sends both in one bulk, and answers the writers of the load. False as for {@link #send}. */
-    private boolean land(Rounds<Done>.Round round, Satchel.Load load, List<Feed.Entry> taken, long beganNanos) {
+    private boolean land(
+            Rounds<Done>.Round round, PendingDocuments.Load load, List<Feed.Entry> taken, long beganNanos) {
         List<Feed.Entry> documents = load.with(taken);
         boolean landed = documents.isEmpty() || deliver(round, documents);
         outage.end();
         if (!documents.isEmpty()) {
-            leeway.noteCall(beganNanos);
+            slowStoreLimit.noteCall(beganNanos);
         }
-        satchel.noteSent(load, taken);
+        pendingDocuments.noteSent(load, taken);
         if (landed) {
             load.writers().forEach(writer -> writer.complete(new Done()));
         }
@@ -346,10 +351,10 @@ public final class IndexCourier {
     }
 
     private void clear() {
-        List<Feed.Stamp> sent = satchel.takeSent();
+        List<Feed.Stamp> sent = pendingDocuments.takeSent();
         if (!sent.isEmpty()) {
             feed.clear(layout.id(), sent);
-            compaction.noteCleared(sent.size());
+            outboxVacuum.noteCleared(sent.size());
         }
     }
 

@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class IndexExcuses {
     private static final Duration PAUSE_AFTER_A_NO = Duration.ofMillis(20);
 
-    private final Index index;
+    private final ServedIndex index;
     private final int shard;
     private final LayoutId layout;
     private final Rounds<Done> checks;
     private final Set<CompletableFuture<Done>> deliveries = ConcurrentHashMap.newKeySet();
     private volatile @Nullable IndexSuspension fenced;
 
-    IndexExcuses(Index index, int shard, LayoutId layout, Executor threads) {
+    IndexExcuses(ServedIndex index, int shard, LayoutId layout, Executor threads) {
         this.index = index;
         this.shard = shard;
         this.layout = layout;

@@ -13,7 +13,7 @@ final class IndexPulse {
     private static final Duration BETWEEN = Duration.ofMillis(350);
     private static final Duration SLACK = Duration.ofMillis(100);
 
-    private final Index index;
+    private final ServedIndex index;
     private final IndexLayout layout;
     private final Executor threads;
     private final Outage outage;
@@ -24,7 +24,7 @@ final class IndexPulse {
     private volatile boolean reachesCluster;
     private volatile boolean trusted;
 
-    IndexPulse(Index index, IndexLayout layout, Executor threads) {
+    IndexPulse(ServedIndex index, IndexLayout layout, Executor threads) {
         this.index = index;
         this.layout = layout;
         this.threads = threads;

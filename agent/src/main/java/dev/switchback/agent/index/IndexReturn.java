@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Brings a suspended layout back while writes go on. The agent of shard 0 does it, and any number may at once. */
-record IndexReturn(Index index, IndexLayout layout) {
+record IndexReturn(ServedIndex index, IndexLayout layout) {
 
     /** Takes whichever steps are due. A layout that fails does not hold up the other. */
-    static void advanceAll(Index index) throws InterruptedException {
+    static void advanceAll(ServedIndex index) throws InterruptedException {
         StoreException failure = null;
         for (IndexSuspension step : index.orders().suspensions()) {
             IndexLayout layout = index.layout(step.layout()).orElse(null);

@@ -1,8 +1,8 @@
 package dev.switchback.agent.index;
 
-import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.Rest;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.agent.worker.WorkerLoops;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
@@ -34,40 +34,40 @@ final class IndexSourceWatch implements AutoCloseable {
     /** Each search asks the shards for itself, and each mark compares them too. */
     private static final Duration BACKSTOP = Duration.ofMinutes(1);
 
-    private final Index index;
+    private final ServedIndex index;
     private final IndexLayout layout;
-    private final IndexDoors doors;
-    private final Chores chores;
+    private final IndexWriteAliases writeAliases;
+    private final WorkerLoops loops;
     private volatile List<Integer> changed = List.of();
     private volatile boolean matched;
     private long markDueNanos = System.nanoTime();
     private volatile @Nullable String behind;
     private volatile @Nullable String obstacle;
 
-    IndexSourceWatch(Index index, IndexLayout layout, IndexDoors doors) {
+    IndexSourceWatch(ServedIndex index, IndexLayout layout, IndexWriteAliases writeAliases) {
         this.index = index;
         this.layout = layout;
-        this.doors = doors;
-        this.chores = new Chores(layout.concreteIndex() + " sources", () -> layout);
+        this.writeAliases = writeAliases;
+        this.loops = new WorkerLoops(layout.concreteIndex() + " sources", () -> layout);
     }
 
     void start() {
-        chores.startLooking(
+        loops.startLooking(
                 this::look,
                 () -> IntStream.range(0, index.slicing().shards())
                         .mapToObj(shard -> index.feed(shard).watch())
                         .toList(),
                 new Signal());
-        chores.afterEachLook(
+        loops.afterEachLook(
                 "follow",
-                chores.newTrouble(),
+                loops.newTrouble(),
                 () -> Duration.ofNanos(markDueNanos - System.nanoTime()),
                 this::followOrMark);
     }
 
     /** Whether every shard answers, and none has restarted or changed since it was last asked. */
     boolean isResting() {
-        return chores.isResting();
+        return loops.isResting();
     }
 
     /** Whether every shard has told this agent that the layout has its records, and none has said otherwise since. */
@@ -77,7 +77,7 @@ final class IndexSourceWatch implements AutoCloseable {
 
     @Override
     public void close() {
-        chores.close();
+        loops.close();
     }
 
     /** Why its searches are refused, if they are. */
@@ -99,7 +99,7 @@ final class IndexSourceWatch implements AutoCloseable {
         boolean allAnswer =
                 index.sources().answering(layout.id()).size() == index.slicing().shards();
         matched = changed.isEmpty() && (matched || allAnswer);
-        chores.looked();
+        loops.looked();
         return changed.isEmpty() && allAnswer ? Optional.of(new Rest.Settled(changed, BACKSTOP)) : Optional.empty();
     }
 
@@ -121,8 +121,8 @@ final class IndexSourceWatch implements AutoCloseable {
         } catch (StoreException e) {
             obstacle = e.getMessage();
         }
-        if (behind != null && chores.isResting()) {
-            chores.lookNow();
+        if (behind != null && loops.isResting()) {
+            loops.lookNow();
         }
     }
 
@@ -164,7 +164,7 @@ final class IndexSourceWatch implements AutoCloseable {
         due.values().forEach(state -> state.keeper().keep(mark));
         behind = null;
         // A document that was read before the change may still be on its way, at a version that would win.
-        doors.shutOutLateWrites();
+        writeAliases.shutOutLateWrites();
         catchUp.documentsSince(mark);
     }
 

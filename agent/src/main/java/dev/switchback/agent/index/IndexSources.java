@@ -23,7 +23,7 @@ final class IndexSources {
 
     private record Id(int shard, LayoutId layout) {}
 
-    private final Index index;
+    private final ServedIndex index;
     private final Executor threads;
     private final Map<Id, Question> questions = new ConcurrentHashMap<>();
     private final Map<Integer, String> runs = new ConcurrentHashMap<>();
@@ -66,7 +66,7 @@ final class IndexSources {
         }
     }
 
-    IndexSources(Index index, Executor threads) {
+    IndexSources(ServedIndex index, Executor threads) {
         this.index = index;
         this.threads = threads;
     }

@@ -20,16 +20,16 @@ final class IndexSuccession {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
     private static final int MISFITS_AT_ONCE = 1_000;
 
-    private final Index predecessor;
-    private final Index heir;
+    private final ServedIndex predecessor;
+    private final ServedIndex heir;
     private volatile boolean over;
 
-    IndexSuccession(Index predecessor, Index heir) {
+    IndexSuccession(ServedIndex predecessor, ServedIndex heir) {
         this.predecessor = predecessor;
         this.heir = heir;
     }
 
-    Index predecessor() {
+    ServedIndex predecessor() {
         return predecessor;
     }
 
@@ -150,7 +150,7 @@ final class IndexSuccession {
         }
     }
 
-    private static IntStream shardsOf(Index index) {
+    private static IntStream shardsOf(ServedIndex index) {
         return IntStream.range(0, index.slicing().shards());
     }
 }

@@ -23,13 +23,13 @@ final class IndexSuspects {
 
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private final Index index;
+    private final ServedIndex index;
     private final Feed feed;
     private final IndexLayout layout;
     private final boolean repair;
 
     /** {@code feed} is that of the shard which notes the differences, whoever owns the records. */
-    IndexSuspects(Index index, Feed feed, IndexLayout layout, boolean repair) {
+    IndexSuspects(ServedIndex index, Feed feed, IndexLayout layout, boolean repair) {
         this.index = index;
         this.feed = feed;
         this.layout = layout;

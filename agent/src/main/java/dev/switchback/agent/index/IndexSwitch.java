@@ -34,7 +34,7 @@ final class IndexSwitch {
     /** A slow agent's late making of an index, or an old disk's alias, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
-    private final Index index;
+    private final ServedIndex index;
     private final Feed fence;
     private final AliasGuard guard;
     private final SideAliasGuard sideGuard;
@@ -45,7 +45,7 @@ final class IndexSwitch {
     private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
 
-    IndexSwitch(Index index, Function<LayoutId, IndexWatch.Standing> standing) {
+    IndexSwitch(ServedIndex index, Function<LayoutId, IndexWatch.Standing> standing) {
         this.guard = new AliasGuard(index, standing);
         this.sideGuard = new SideAliasGuard(index, standing);
         this.index = index;

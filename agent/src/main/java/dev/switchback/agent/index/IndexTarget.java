@@ -2,13 +2,13 @@ package dev.switchback.agent.index;
 
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
-import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.Rest;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.agent.worker.Streams;
 import dev.switchback.agent.worker.Trouble;
 import dev.switchback.agent.worker.WorkTarget;
 import dev.switchback.agent.worker.Worker;
+import dev.switchback.agent.worker.WorkerLoops;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -42,13 +42,13 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
 
     private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
 
-    private final Index index;
+    private final ServedIndex index;
     private final int shard;
     private final Feed feed;
     private final String name;
     private final @Nullable IndexSwitch switcher;
     private final Worker worker;
-    private final Chores chores;
+    private final WorkerLoops loops;
     private final Streams streams;
     private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
     private final Map<LayoutId, IndexVitals> vitals = new ConcurrentHashMap<>();
@@ -57,14 +57,14 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     private @Nullable IndexOrders obeyed;
     private volatile @Nullable Sighting sighting;
 
-    IndexTarget(Index index, int shard, WriteLatency writes, Signal news) {
+    IndexTarget(ServedIndex index, int shard, WriteLatency writes, Signal news) {
         this.index = index;
         this.shard = shard;
         this.feed = index.feed(shard);
         this.name = index.orders().name() + "@" + shard;
         this.switcher = shard == 0 ? new IndexSwitch(index, this::standing) : null;
         this.worker = new Worker(name, this, writes, news);
-        this.chores = worker.chores();
+        this.loops = worker.loops();
         this.streams = worker.streams();
         this.applying = worker.applying();
         this.filling = worker.filling();
@@ -72,11 +72,11 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
 
     IndexTarget start() {
         worker.start();
-        chores.every(AgentReport.INTERVAL, "tick", chores.newTrouble(), worker::tick);
-        chores.afterEachLook("suspend", chores.newTrouble(), this::takeSuspensions);
+        loops.every(AgentReport.INTERVAL, "tick", loops.newTrouble(), worker::tick);
+        loops.afterEachLook("suspend", loops.newTrouble(), this::takeSuspensions);
         if (switcher != null) {
-            chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
-            chores.afterEachLook("switch", chores.newTrouble(), () -> {
+            loops.afterEachLook("return", loops.newTrouble(), () -> IndexReturn.advanceAll(index));
+            loops.afterEachLook("switch", loops.newTrouble(), () -> {
                 if (index.succession().isPresent()
                         && seen().filter(seen -> seen.epoch().isAfter(Epoch.NONE))
                                 .isEmpty()) {
@@ -86,11 +86,11 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 Route before = switcher.serving();
                 switcher.switchSearches();
                 if (!Objects.equals(before, switcher.serving())) {
-                    chores.lookNow();
+                    loops.lookNow();
                 }
             });
-            chores.afterEachLook("drop", chores.newTrouble(), switcher::removeLayouts);
-            chores.afterEachLook("watch", chores.newTrouble(), this::keepWatches);
+            loops.afterEachLook("drop", loops.newTrouble(), switcher::removeLayouts);
+            loops.afterEachLook("watch", loops.newTrouble(), this::keepWatches);
         }
         return this;
     }
@@ -103,15 +103,15 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         obeyed = index.orders();
         seen().flatMap(this::due)
                 .ifPresent(due -> streams.limit(due.throttle(), index.slicing().shards()));
-        chores.ordersChanged();
+        loops.ordersChanged();
     }
 
     void askForLook() {
-        chores.askForLook();
+        loops.askForLook();
     }
 
     Optional<IndexReport> report() {
-        Optional<Blocker> blind = chores.blind();
+        Optional<Blocker> blind = loops.blind();
         Sighting last = sighting;
         if (last == null && blind.isEmpty()) {
             return Optional.empty();
@@ -125,7 +125,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 .orElse(0L);
         Blocker waiting = blind.or(this::refusal)
                 .or(this::behind)
-                .or(chores::trouble)
+                .or(loops::trouble)
                 .or(() -> Optional.ofNullable(switcher).flatMap(IndexSwitch::failingAliases))
                 .orElse(null);
         ShardProgress progress = worker.progress(
@@ -197,7 +197,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     /** What this agent can tell without asking the shard. */
     private boolean isWell() {
         return vitals.values().stream().noneMatch(IndexVitals::isLost)
-                && chores.trouble().isEmpty()
+                && loops.trouble().isEmpty()
                 && watches.values().stream().noneMatch(watch -> watch.standing() == IndexWatch.Standing.STALE)
                 && (switcher == null || !switcher.isUnderWay());
     }
@@ -229,7 +229,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
 
     @Override
     public Duration fillInterval() {
-        return chores.isResting() ? Chores.UNTIL_A_LOOK : AgentReport.INTERVAL;
+        return loops.isResting() ? WorkerLoops.UNTIL_A_LOOK : AgentReport.INTERVAL;
     }
 
     @Override
@@ -295,9 +295,9 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 .forEach(layout -> index.create(layout.layout()));
         worker.patiently(
                 applying,
-                () -> !chores.closed() && index.orders().epoch().equals(orders.epoch()),
+                () -> !loops.closed() && index.orders().epoch().equals(orders.epoch()),
                 attempt -> feed.apply(orders, attempt));
-        chores.awaitFreshLook();
+        loops.awaitFreshLook();
     }
 
     @Override
@@ -308,7 +308,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
             return;
         }
         LayoutId layout = due.layout().id();
-        BooleanSupplier wanted = () -> !chores.closed()
+        BooleanSupplier wanted = () -> !loops.closed()
                 && !index.orders().suspends(layout)
                 && attached(layout)
                         .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
@@ -340,13 +340,13 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
             // A round would count what the catching up has yet to send as differences.
             return;
         }
-        chores.awaitFreshLook();
+        loops.awaitFreshLook();
     }
 
     /** One for each layout that this shard feeds. */
     private synchronized void keepWatches() {
         Map<LayoutId, IndexLayout> fed = index.orders().attached().stream()
-                .filter(layout -> !chores.closed()
+                .filter(layout -> !loops.closed()
                         && seen().flatMap(seen -> progressOf(seen, layout)).isPresent())
                 .collect(Collectors.toMap(layout -> layout.layout().id(), IndexOrders.Attached::layout));
         for (LayoutId id : List.copyOf(watches.keySet())) {

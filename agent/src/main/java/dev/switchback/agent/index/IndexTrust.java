@@ -33,12 +33,12 @@ final class IndexTrust {
     /** What is running, and whether that is trusted. */
     private record Sight(Runs runs, boolean trusted) {}
 
-    private final Index index;
+    private final ServedIndex index;
     private final Executor threads;
     private final Map<LayoutId, Runs> trusted = new ConcurrentHashMap<>();
     private final Map<LayoutId, Rounds<Sight>> looks = new ConcurrentHashMap<>();
 
-    IndexTrust(Index index, Executor threads) {
+    IndexTrust(ServedIndex index, Executor threads) {
         this.index = index;
         this.threads = threads;
     }
@@ -129,7 +129,7 @@ final class IndexTrust {
     }
 
     /** Whether shard 0 says that these runs have caught up. */
-    static boolean isRecorded(Index index, IndexLayout layout, Runs runs) {
+    static boolean isRecorded(ServedIndex index, IndexLayout layout, Runs runs) {
         return index.feed(0)
                 .checkpoints(layout.id())
                 .trust()

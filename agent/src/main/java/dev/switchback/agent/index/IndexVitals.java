@@ -2,7 +2,7 @@ package dev.switchback.agent.index;
 
 import dev.switchback.agent.traffic.Outage;
 import dev.switchback.agent.traffic.Pinger;
-import dev.switchback.agent.traffic.Probation;
+import dev.switchback.agent.traffic.ReattachBackoff;
 import dev.switchback.agent.traffic.Vitals;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
@@ -22,17 +22,18 @@ final class IndexVitals {
 
     private static final Duration NAMED_AFTER = Duration.ofSeconds(10);
 
-    private final Index index;
+    private final ServedIndex index;
     private final int shard;
     private final IndexLayout layout;
     private final IndexCourier courier;
     private final Vitals vitals;
-    private final Probation probation = new Probation(Duration.ofMillis(500), Duration.ofSeconds(1), System::nanoTime);
+    private final ReattachBackoff reattachBackoff =
+            new ReattachBackoff(Duration.ofMillis(500), Duration.ofSeconds(1), System::nanoTime);
     private final Outage noLooks = new Outage("");
     private @Nullable String failure;
     private boolean wasSuspended;
 
-    IndexVitals(Index index, int shard, IndexLayout layout) {
+    IndexVitals(ServedIndex index, int shard, IndexLayout layout) {
         this.index = index;
         this.shard = shard;
         this.layout = layout;
@@ -40,7 +41,7 @@ final class IndexVitals {
         this.vitals = new Vitals(
                 index.pulse(layout).pinger(),
                 new Pinger(() -> index.feed(shard).ping(), Thread::startVirtualThread),
-                courier.leeway(),
+                courier.slowStoreLimit(),
                 System::nanoTime);
     }
 
@@ -52,10 +53,10 @@ final class IndexVitals {
                 .orElse(null);
         boolean suspended = step != null;
         if (wasSuspended && !suspended) {
-            probation.noteAttached();
+            reattachBackoff.noteAttached();
         }
         wasSuspended = suspended;
-        courier.leeway().noteSuspended(suspended);
+        courier.slowStoreLimit().noteSuspended(suspended);
         Outage looks = looks(suspended);
         // The first words stay, since each change of them would enter the controllers' log.
         failure = vitals.loss(LOST_AFTER, courier.outage(), looks)
@@ -66,14 +67,14 @@ final class IndexVitals {
         Suspensions.Standing standing =
                 index.feed(shard).suspensions(layout.id()).standing().orElse(null);
         if (suspended && (standing == null || standing.overflows() > 0 || !isWell(looks))) {
-            probation.noteUnwell();
+            reattachBackoff.noteUnwell();
         }
         return new IndexReport.Condition(
                 layout.id(),
                 failure,
                 standing == null ? Epoch.NONE : standing.epoch(),
                 shard == 0 && standing != null && standing.barred(),
-                step != null && probation.isOver(step.epoch()),
+                step != null && reattachBackoff.isOver(step.epoch()),
                 suspended && index.pulse(layout).isTrusted());
     }
 
@@ -106,7 +107,7 @@ final class IndexVitals {
 
     private boolean isWell(Outage looks) {
         return vitals.loss(LOST_AFTER.dividedBy(2), courier.outage(), looks).isEmpty()
-                && courier.isCurrent(courier.leeway().patience().dividedBy(4))
+                && courier.isCurrent(courier.slowStoreLimit().patience().dividedBy(4))
                 && index.pulse(layout).answers();
     }
 }

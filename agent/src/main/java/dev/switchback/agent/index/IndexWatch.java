@@ -54,10 +54,10 @@ final class IndexWatch implements AutoCloseable {
         STALE
     }
 
-    private final Index index;
+    private final ServedIndex index;
     private final IndexLayout layout;
     private final List<Checkpoints> shards;
-    private final IndexDoors doors;
+    private final IndexWriteAliases writeAliases;
     private final IndexSourceWatch sources;
     private final Loops loops = new Loops();
     private long checkpointDueNanos = System.nanoTime();
@@ -69,20 +69,20 @@ final class IndexWatch implements AutoCloseable {
     private volatile @Nullable String behind;
     private volatile @Nullable String failure;
 
-    IndexWatch(Index index, IndexLayout layout) {
+    IndexWatch(ServedIndex index, IndexLayout layout) {
         this.index = index;
         this.layout = layout;
         this.shards = IntStream.range(0, index.slicing().shards())
                 .mapToObj(shard -> index.feed(shard).checkpoints(layout.id()))
                 .toList();
-        this.doors = new IndexDoors(index.store(), layout, shards);
-        this.sources = new IndexSourceWatch(index, layout, doors);
+        this.writeAliases = new IndexWriteAliases(index.store(), layout, shards);
+        this.sources = new IndexSourceWatch(index, layout, writeAliases);
     }
 
     IndexWatch start() {
         loops.start(layout.concreteIndex() + " tombstones", new Signal(), COLLECTION_INTERVAL, () -> {
             try {
-                doors.collectTombstones();
+                writeAliases.collectTombstones();
             } catch (StoreException e) {
                 LOG.warn("the tombstones of {} stay for now: {}", layout.concreteIndex(), e.getMessage());
             }
@@ -142,7 +142,7 @@ final class IndexWatch implements AutoCloseable {
         trustedRuns = null;
         // Before anything that needs shard 0, since the other shards' writes need only their doors.
         if (due || !runs.equals(lastRuns)) {
-            door = doors.keepOpen();
+            door = writeAliases.keepOpen();
             lastRuns = runs;
         }
         Checkpoints.Trust trust = shards.getFirst().trust().orElse(null);
@@ -159,7 +159,7 @@ final class IndexWatch implements AutoCloseable {
         } else if (catchUp(runs, trust)) {
             // A search that is waiting may have had its refresh already.
             index.store().refresh(layout);
-            door = doors.keepOpen();
+            door = writeAliases.keepOpen();
             checkpoint(runs, trust);
         }
     }
@@ -214,7 +214,7 @@ final class IndexWatch implements AutoCloseable {
         }
         if (disk == Disk.OLD) {
             // It has brought back the doors of its time, and none of the tombstones that have been collected since.
-            doors.shutOutLateWrites();
+            writeAliases.shutOutLateWrites();
         }
         catchUp.everything();
         return true;

@@ -43,7 +43,7 @@ final class Searches {
     /** The refresh of a layout that is being switched away from is of no use, and may never come. */
     private static final Duration FENCE_POLL = Duration.ofMillis(50);
 
-    private final Index index;
+    private final ServedIndex index;
     private final Executor threads;
     private final IndexTrust trust;
     private final Rounds<Feed.Fence> checks;
@@ -55,7 +55,7 @@ final class Searches {
     private volatile Feed.@Nullable Fence known;
     private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
 
-    Searches(Index index, Executor threads) {
+    Searches(ServedIndex index, Executor threads) {
         this.index = index;
         this.threads = threads;
         this.trust = new IndexTrust(index, threads);

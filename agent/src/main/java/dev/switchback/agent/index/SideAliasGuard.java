@@ -23,11 +23,11 @@ final class SideAliasGuard {
 
     private record Done(boolean shut, long dueAgainNanos) {}
 
-    private final Index index;
+    private final ServedIndex index;
     private final Function<LayoutId, Standing> standing;
     private final Map<LayoutId, Done> last = new HashMap<>();
 
-    SideAliasGuard(Index index, Function<LayoutId, Standing> standing) {
+    SideAliasGuard(ServedIndex index, Function<LayoutId, Standing> standing) {
         this.index = index;
         this.standing = standing;
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the stable alias's filter on shard 0, with each attached layout, since any of them may have to take the alias. */
-record StableFilter(Index index, IndexLayout serving) implements SearchStore.KeptFilter {
+record StableFilter(ServedIndex index, IndexLayout serving) implements SearchStore.KeptFilter {
     @Override
     public Optional<String> read() {
         return index.feed(0).checkpoints(serving.id()).aliasFilter();

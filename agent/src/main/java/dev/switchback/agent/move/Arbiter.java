@@ -1,10 +1,10 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Objects;
@@ -92,7 +92,7 @@ record Arbiter(Ends ends, Epoch epoch) {
         Contents next = ends.next().contents();
         Parcel own = ends.old().contents().pack(oneUnfit);
         // An agent has room for one read at a time.
-        try (var _ = Room.besideTheLastRead()) {
+        try (var _ = ByteBudget.besideTheLastRead()) {
             return !next.compare(own).getFirst().isUnfit()
                     && ends.old().side().journal().disputes().haveSameRecords(own, next.pack(oneUnfit));
         }
@@ -154,7 +154,7 @@ record Arbiter(Ends ends, Epoch epoch) {
         Contents old = ends.old().contents();
         Parcel kept = ends.next().contents().pack(List.of(key));
         Contents.Comparison versions = old.compare(kept).getFirst();
-        try (var _ = Room.besideTheLastRead()) {
+        try (var _ = ByteBudget.besideTheLastRead()) {
             return versions.theirs().equals(versions.ours())
                     && !ends.old().side().journal().disputes().haveSameRecords(kept, old.pack(List.of(key)));
         }

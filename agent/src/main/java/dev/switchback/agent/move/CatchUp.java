@@ -1,7 +1,7 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.traffic.Probation;
-import dev.switchback.agent.worker.Workplace;
+import dev.switchback.agent.traffic.ReattachBackoff;
+import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -23,7 +23,8 @@ final class CatchUp {
     private final Ends ends;
     private final End old;
     private final End next;
-    private final Probation probation = new Probation(Duration.ZERO, Duration.ofSeconds(2), System::nanoTime);
+    private final ReattachBackoff reattachBackoff =
+            new ReattachBackoff(Duration.ZERO, Duration.ofSeconds(2), System::nanoTime);
     private volatile Epoch fencedAt = Epoch.NONE;
     private volatile Epoch sentAt = Epoch.NONE;
 
@@ -34,7 +35,7 @@ final class CatchUp {
     }
 
     /** The look may be old, because the next one waits for the new store. */
-    boolean isBehind(Workplace.Sighting seen, ShardOrders orders) {
+    boolean isBehind(ShardOrLink.Sighting seen, ShardOrders orders) {
         String boot = Objects.requireNonNull(orders.boot());
         if (!ShardFacts.oldBootOf(boot).equals(seen.oldBoot())) {
             // A disk from before the move is reported, and so readmitted, only once it has the move's structures.
@@ -46,7 +47,7 @@ final class CatchUp {
         }
         return facts.boot().equals(boot)
                 && Objects.requireNonNull(facts.move()).suspended()
-                && probation.isOver(orders.epoch());
+                && reattachBackoff.isOver(orders.epoch());
     }
 
     void run(DatasetOrders dataset, LockAttempt attempt) throws InterruptedException {
@@ -101,7 +102,7 @@ final class CatchUp {
         }
         Standing ended = next.fences().endReadmit(epoch, ofOld);
         old.fences().endReadmit(epoch, ended);
-        probation.noteAttached();
+        reattachBackoff.noteAttached();
     }
 
     private static boolean isAt(Standing standing, Epoch epoch) {

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.traffic.Compaction;
 import dev.switchback.agent.traffic.Outage;
+import dev.switchback.agent.traffic.OutboxVacuum;
 import dev.switchback.agent.traffic.Rounds;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Epoch;
@@ -41,7 +41,7 @@ public final class Courier {
     private final Rounds<Outbox.Taken> rounds;
     private final Rounds<Boolean> glances;
     private final Landed landed = new Landed();
-    private final Compaction compaction;
+    private final OutboxVacuum outboxVacuum;
     private final Freight freight;
     private volatile boolean backlog;
     private volatile boolean hasMetBulk;
@@ -54,7 +54,7 @@ public final class Courier {
     Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads) {
         this.sender = sender;
         this.receiver = receiver;
-        this.compaction = new Compaction(sender::compact);
+        this.outboxVacuum = new OutboxVacuum(sender::compact);
         this.freight = new Freight(sender, receiver, threads);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
         this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
@@ -113,7 +113,7 @@ public final class Courier {
     }
 
     void compactIfDue() {
-        compaction.runIfDue();
+        outboxVacuum.runIfDue();
     }
 
     public void retire() {
@@ -128,7 +128,7 @@ public final class Courier {
         // A few are sent again sooner than clients wait for one more call.
         Map<List<String>, Version> uncleared = landed.removeAll();
         if (uncleared.size() > (round.keys().isEmpty() ? 0 : FEW)) {
-            compaction.noteCleared(uncleared.size());
+            outboxVacuum.noteCleared(uncleared.size());
             sender.clearOwn(uncleared);
         }
         List<List<String>> first = backlog ? round.keys() : List.of();
@@ -158,7 +158,7 @@ public final class Courier {
         if (parcel.size() > 0) {
             sender.clear(parcel);
         }
-        compaction.noteCleared(parcel.size());
+        outboxVacuum.noteCleared(parcel.size());
         if (taken.bulk()) {
             carryBulk(round);
         } else if (!taken.more()) {
@@ -179,7 +179,7 @@ public final class Courier {
             freight.press();
         } else {
             sender.clear(part);
-            compaction.noteCleared(part.size());
+            outboxVacuum.noteCleared(part.size());
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,7 @@ final class Freight {
 
     private void fill(Deposit deposit) {
         try (deposit;
-                var _ = Room.FOR_COURIERS.enter()) {
+                var _ = ByteBudget.FOR_COURIERS.enter()) {
             sender.fill(deposit);
         }
     }

@@ -3,12 +3,12 @@ package dev.switchback.agent.move;
 import dev.switchback.agent.pass.Pass;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -105,7 +105,7 @@ final class LinkMirror implements Mirror {
         Contents.Digest chunk = old.digest(range.from(), range.upto(), size);
         Map<List<String>, String> differences = new Digests(ends).agreeOn(range.from(), chunk)
                 ? Map.of()
-                : new Drill(ends, range.readmit(), range.round() == round ? repair : null)
+                : new ChunkDiff(ends, range.readmit(), range.round() == round ? repair : null)
                         .differences(range.from(), chunk.ends());
         return new Pass.Reach(chunk.ends(), chunk.size()).onlyIf(ranges.noteVerified(range, chunk, differences));
     }
@@ -122,7 +122,7 @@ final class LinkMirror implements Mirror {
         Parcel fromOld = old.pack(List.of(key));
         long between = System.nanoTime();
         // Only to be timed: comparing reads the record too, but does more than a client's read would.
-        try (var _ = Room.besideTheLastRead()) {
+        try (var _ = ByteBudget.besideTheLastRead()) {
             next.pack(List.of(key));
         }
         long ended = System.nanoTime();

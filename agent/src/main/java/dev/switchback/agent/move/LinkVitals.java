@@ -1,9 +1,9 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.traffic.Leeway;
 import dev.switchback.agent.traffic.Outage;
 import dev.switchback.agent.traffic.Pinger;
 import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.agent.traffic.SlowStoreLimit;
 import dev.switchback.agent.traffic.Vitals;
 import dev.switchback.stores.api.StoreException;
 import java.util.Optional;
@@ -14,7 +14,7 @@ final class LinkVitals {
     private final Courier courier;
     private final Pinger pinger;
     private final Outage looks;
-    private final Leeway leeway = new Leeway(System::nanoTime);
+    private final SlowStoreLimit slowStoreLimit = new SlowStoreLimit(System::nanoTime);
     private final Vitals vitals;
 
     LinkVitals(Ends ends) {
@@ -24,19 +24,19 @@ final class LinkVitals {
         this.vitals = new Vitals(
                 pinger,
                 new Pinger(() -> ends.old().side().shard().ping(), Thread::startVirtualThread),
-                leeway,
+                slowStoreLimit,
                 System::nanoTime);
     }
 
     /** A look that fails is reported as the store's loss, so one that answers pings is given more tries. */
     <R> R lookAtNew(boolean suspended, Supplier<R> look) {
-        leeway.noteSuspended(suspended);
+        slowStoreLimit.noteSuspended(suspended);
         try {
             for (int tries = 1; ; tries++) {
                 long began = System.nanoTime();
                 try {
                     R seen = looks.during(look);
-                    leeway.noteCall(began);
+                    slowStoreLimit.noteCall(began);
                     return seen;
                 } catch (StoreException e) {
                     if (tries == Outage.FAILURES_THAT_COUNT || loss().isPresent() || !pinger.answersNow()) {

@@ -1,8 +1,8 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.traffic.Thinning;
+import dev.switchback.agent.traffic.OutboxDedupe;
 import dev.switchback.agent.worker.MisfitRetry;
-import dev.switchback.agent.worker.Workplace;
+import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
@@ -15,8 +15,8 @@ import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Side;
@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A link of a move, which looks to its worker like one shard that holds both layouts. */
-public final class LinkWork implements Workplace {
+public final class LinkWork implements ShardOrLink {
 
     /** How long a direct SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
@@ -58,7 +58,7 @@ public final class LinkWork implements Workplace {
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
-    private final Thinning thinning = new Thinning();
+    private final OutboxDedupe dedupe = new OutboxDedupe();
 
     public LinkWork(
             DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink, Runnable requireIndexesFollowed) {
@@ -313,7 +313,7 @@ public final class LinkWork implements Workplace {
             }
             return;
         }
-        thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
+        dedupe.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
         if (maySweepAlone) {
             sweep.turnAlone(orders.shards().get(ends.link()));
         }
@@ -445,7 +445,7 @@ public final class LinkWork implements Workplace {
     }
 
     @Override
-    public List<Holder> stillRunning(List<Holder> holders) {
+    public List<LockHolder> stillRunning(List<LockHolder> holders) {
         return reachable()
                 .flatMap(end -> end.side().shard().stillRunning(holders).stream())
                 .distinct()
@@ -453,7 +453,7 @@ public final class LinkWork implements Workplace {
     }
 
     @Override
-    public void cancel(Holder holder) {
+    public void cancel(LockHolder holder) {
         reachable().forEach(end -> end.side().shard().cancel(holder));
     }
 

@@ -1,6 +1,6 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.worker.Workplace;
+import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.LockAttempt;
@@ -21,7 +21,7 @@ final class OldServerReturn {
     }
 
     /** Whether this look calls for {@link #run} in the place of the link's steps. */
-    boolean isDue(Workplace.Sighting seen, DatasetOrders orders) {
+    boolean isDue(ShardOrLink.Sighting seen, DatasetOrders orders) {
         boolean mirroring = LinkWork.stage(orders) == MigrationOrders.Stage.MIRRORING;
         emptied = mirroring && seen.released();
         // A disk from before the move takes plain SQL until it is fenced, so after cutover that cannot wait for the new

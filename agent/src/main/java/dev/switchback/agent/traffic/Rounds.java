@@ -1,7 +1,7 @@
 package dev.switchback.agent.traffic;
 
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.OwnParcel;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,7 +192,7 @@ public final class Rounds<T> {
     private void run(Round round) {
         Duration pause = Duration.ZERO;
         while (gather(round)) {
-            try (var _ = Room.FOR_COURIERS.enter()) {
+            try (var _ = ByteBudget.FOR_COURIERS.enter()) {
                 trip.accept(round);
                 pause = Duration.ZERO;
             } catch (RuntimeException e) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a store that is lost from one that is slow. While a call to it is overdue, both it and the shard whose writes it
  * takes are pinged. It is lost if it refuses call after call, or answers nothing, or holds a write for longer than its
- * {@link Leeway}. Time counts only while the shard's own answers come promptly: when they do not, the cause is this
+ * {@link SlowStoreLimit}. Time counts only while the shard's own answers come promptly: when they do not, the cause is this
  * process, its machine or the network, and writers would gain nothing by a suspension.
  */
 public final class Vitals {
@@ -34,16 +34,16 @@ public final class Vitals {
     private final Pings ofStore;
     private final Pings ofShard;
     private final LongSupplier clockNanos;
-    private final Leeway leeway;
+    private final SlowStoreLimit slowStoreLimit;
     private final Wait write = new Wait();
     private final Wait look = new Wait();
     private long answers;
     private long answeredNanos;
 
-    public Vitals(Pings ofStore, Pings ofShard, Leeway leeway, LongSupplier clockNanos) {
+    public Vitals(Pings ofStore, Pings ofShard, SlowStoreLimit slowStoreLimit, LongSupplier clockNanos) {
         this.ofStore = ofStore;
         this.ofShard = ofShard;
-        this.leeway = leeway;
+        this.slowStoreLimit = slowStoreLimit;
         this.clockNanos = clockNanos;
         this.answeredNanos = countedNanos();
     }
@@ -63,7 +63,7 @@ public final class Vitals {
         boolean silent = now - answeredNanos >= (heard == 0 ? FIRST_ANSWER : limit).toNanos();
         Duration ofWrite = write.of(writes, now);
         Duration ofLook = look.of(looks, now);
-        if (ofWrite.compareTo(leeway.patience()) >= 0 || isLost(writes, ofWrite, limit, silent)) {
+        if (ofWrite.compareTo(slowStoreLimit.patience()) >= 0 || isLost(writes, ofWrite, limit, silent)) {
             return writes.lasting(Duration.ZERO);
         }
         return isLost(looks, ofLook, limit, silent) ? looks.lasting(Duration.ZERO) : Optional.empty();

@@ -1,8 +1,8 @@
 package dev.switchback.agent.worker;
 
 import dev.switchback.protocol.Blocker;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -87,9 +87,9 @@ public record PatientStep(
                 : Collections.min(List.of(lasted.multipliedBy(2), LONGEST_INSISTENCE));
     }
 
-    private Duration outlast(List<Holder> holders, long stepBegan) throws InterruptedException {
+    private Duration outlast(List<LockHolder> holders, long stepBegan) throws InterruptedException {
         long began = System.nanoTime();
-        List<Holder> left = holders;
+        List<LockHolder> left = holders;
         while (!left.isEmpty() && wanted.getAsBoolean()) {
             boolean slow = System.nanoTime() - began > WORTH_TELLING.toNanos();
             if (System.nanoTime() - stepBegan > WORTH_TELLING.toNanos()) {
@@ -97,7 +97,7 @@ public record PatientStep(
                         "held_up",
                         "waiting for the transactions of "
                                 + left.stream()
-                                        .map(Holder::description)
+                                        .map(LockHolder::description)
                                         .sorted()
                                         .collect(Collectors.joining(", ")),
                         "let them end, or end them with rollback --cancel-blockers")));

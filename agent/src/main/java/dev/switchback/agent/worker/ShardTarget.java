@@ -2,7 +2,7 @@ package dev.switchback.agent.worker;
 
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
-import dev.switchback.agent.worker.Workplace.Sighting;
+import dev.switchback.agent.worker.ShardOrLink.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
@@ -38,12 +38,12 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     public record Asked(Epoch epoch, long verifyRound) {}
 
     private final int index;
-    private final Workplace shard;
+    private final ShardOrLink shard;
     private final Mirror mirror;
     private final ShadowReads shadowReads;
     private final Function<DatasetOrders, List<Watch>> watches;
     private final Worker worker;
-    private final Chores chores;
+    private final WorkerLoops loops;
     private final Streams streams;
 
     private final AtomicBoolean callFailed = new AtomicBoolean();
@@ -63,7 +63,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     private ShardTarget(
             DatasetOrders orders,
             int index,
-            Workplace shard,
+            ShardOrLink shard,
             WriteLatency latency,
             ShadowReads shadowReads,
             Function<DatasetOrders, List<Watch>> watches,
@@ -75,18 +75,18 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         this.shadowReads = shadowReads;
         this.watches = watches;
         worker = new Worker(name(), this, latency, news);
-        chores = worker.chores();
+        loops = worker.loops();
         streams = worker.streams();
         applying = worker.applying();
         filling = worker.filling();
         tending = worker.tending();
-        building = chores.newTrouble();
+        building = loops.newTrouble();
     }
 
     public static ShardTarget start(
             DatasetOrders orders,
             int index,
-            Workplace shard,
+            ShardOrLink shard,
             WriteLatency latency,
             ShadowReads shadowReads,
             Function<DatasetOrders, List<Watch>> watches,
@@ -94,7 +94,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         ShardTarget target = new ShardTarget(orders, index, shard, latency, shadowReads, watches, news);
         target.limitStreams();
         target.worker.start();
-        target.chores.afterEachLook("build", target.building, target::build);
+        target.loops.afterEachLook("build", target.building, target::build);
         return target;
     }
 
@@ -121,7 +121,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     /** Shadow reads go on while the looks rest. */
     @Override
     public Duration fillInterval() {
-        return hasLayoutToFill() ? AgentReport.INTERVAL : Chores.UNTIL_A_LOOK;
+        return hasLayoutToFill() ? AgentReport.INTERVAL : WorkerLoops.UNTIL_A_LOOK;
     }
 
     @Override
@@ -155,14 +155,14 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     }
 
     public void askForLook() {
-        chores.askForLook();
+        loops.askForLook();
     }
 
     public void obey(DatasetOrders next) {
         if (!next.equals(orders)) {
             orders = next;
             limitStreams();
-            chores.ordersChanged();
+            loops.ordersChanged();
         }
     }
 
@@ -174,7 +174,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     }
 
     public Optional<ShardReport> report() {
-        Optional<Blocker> blind = chores.blind();
+        Optional<Blocker> blind = loops.blind();
         Sighting seen =
                 blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
         if (seen == null) {
@@ -184,7 +184,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
                 .or(this::inTheWayOfReadmit)
                 .or(shard::trouble)
-                .or(chores::trouble)
+                .or(loops::trouble)
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
         Optional<Look> counted = Optional.ofNullable(lastLook);
@@ -275,7 +275,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             } finally {
                 adopting = false;
             }
-            chores.awaitFreshLook();
+            loops.awaitFreshLook();
         }
     }
 
@@ -292,7 +292,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 worker.patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
-                chores.awaitFreshLook();
+                loops.awaitFreshLook();
             }
             return;
         }
@@ -319,7 +319,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             }
             return;
         }
-        chores.awaitFreshLook();
+        loops.awaitFreshLook();
     }
 
     private void build() throws InterruptedException {
@@ -328,7 +328,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 .orElse(null);
         if (facts != null && !facts.built() && isWanted(facts)) {
             mirror.build();
-            chores.awaitFreshLook();
+            loops.awaitFreshLook();
         }
     }
 
@@ -354,7 +354,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     private boolean isWanted(MirrorFacts facts) {
         MigrationOrders migration = orders.migration();
-        return !chores.closed()
+        return !loops.closed()
                 && migration != null
                 && migration.layout().id().equals(facts.layout())
                 && migration.stage() != MigrationOrders.Stage.DISCARDING

@@ -3,7 +3,7 @@ package dev.switchback.agent.worker;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.Permits;
 import dev.switchback.protocol.orders.Throttle;
-import dev.switchback.stores.api.Room;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,7 +76,7 @@ public final class Streams {
 
     /** A chunk that meets a writer's lock gives way, and is simply run again. */
     private static int attempt(IntUnaryOperator chunk, int size) {
-        try (var _ = Room.FOR_BACKGROUND.enter()) {
+        try (var _ = ByteBudget.FOR_BACKGROUND.enter()) {
             return chunk.applyAsInt(size);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.CONTENDED) {

@@ -3,7 +3,7 @@ package dev.switchback.agent.worker;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
-import dev.switchback.stores.api.Room;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Map;
@@ -48,7 +48,7 @@ public final class Trouble {
 
     /** Runs the task, and remembers how it failed if it does. */
     void watch(Object currentOrders, Loops.Task task) throws InterruptedException {
-        try (var _ = Room.FOR_BACKGROUND.enter()) {
+        try (var _ = ByteBudget.FOR_BACKGROUND.enter()) {
             begin(currentOrders);
             task.run();
             succeed();

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The background work on one {@link WorkTarget}, as loops that share only the orders and the latest look: they look, apply
- * orders, copy and verify, tend, and feed the throttle. A target adds loops of its own to the {@link #chores}.
+ * orders, copy and verify, tend, and feed the throttle. A target adds loops of its own to the {@link #loops}.
  */
 public final class Worker implements AutoCloseable {
     private final WorkTarget target;
     private final Signal news;
-    private final Chores chores;
+    private final WorkerLoops loops;
     private final Trouble applying;
     private final Trouble tending;
     private final Trouble filling;
@@ -32,22 +32,22 @@ public final class Worker implements AutoCloseable {
     public Worker(String name, WorkTarget target, WriteLatency latency, Signal news) {
         this.target = target;
         this.news = news;
-        chores = new Chores(name, target::asked);
-        applying = chores.newTrouble();
-        tending = chores.newTrouble();
-        filling = chores.newTrouble();
+        loops = new WorkerLoops(name, target::asked);
+        applying = loops.newTrouble();
+        tending = loops.newTrouble();
+        filling = loops.newTrouble();
         permits = new Permits(latency);
         sampler = new Sampler(this::probe, latency, permits);
         streams = new Streams(permits);
     }
 
     public void start() {
-        chores.startLooking(target::look, target::watches, news);
-        chores.afterEachLook("apply", applying, target::apply);
-        chores.afterEachLook("fill", filling, target::fillInterval, target::fill);
-        chores.afterEachLook("tend", tending, target::tendInterval, target::tend);
-        chores.afterEachLook(
-                "throttle", chores.newTrouble(), () -> mayRunChunks() ? Duration.ZERO : Chores.UNTIL_A_LOOK, () -> {
+        loops.startLooking(target::look, target::watches, news);
+        loops.afterEachLook("apply", applying, target::apply);
+        loops.afterEachLook("fill", filling, target::fillInterval, target::fill);
+        loops.afterEachLook("tend", tending, target::tendInterval, target::tend);
+        loops.afterEachLook(
+                "throttle", loops.newTrouble(), () -> mayRunChunks() ? Duration.ZERO : WorkerLoops.UNTIL_A_LOOK, () -> {
                     if (mayRunChunks()) {
                         sampler.sample(target::replicaLag);
                     }
@@ -56,13 +56,13 @@ public final class Worker implements AutoCloseable {
 
     /** Stands in for the looks while they rest. To be called a few times a second. It does not wait. */
     public void tick() {
-        if (chores.isResting() && target.callsForLook()) {
-            chores.lookNow();
+        if (loops.isResting() && target.callsForLook()) {
+            loops.lookNow();
         }
     }
 
     private boolean mayRunChunks() {
-        return streams.working() || (target.hasLayoutToFill() && !chores.isResting());
+        return streams.working() || (target.hasLayoutToFill() && !loops.isResting());
     }
 
     private Optional<Duration> probe() {
@@ -75,7 +75,7 @@ public final class Worker implements AutoCloseable {
 
     /** Wakes the loops after a look, and has it reported at once if its facts have {@code changed}. */
     public void looked(boolean changed) {
-        chores.looked();
+        loops.looked();
         if (changed) {
             news.raise();
         }
@@ -101,12 +101,12 @@ public final class Worker implements AutoCloseable {
     /** Runs a step that needs a lock, for the loop whose trouble is given. */
     public void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
         BooleanSupplier mayCancel = () -> trouble.equals(applying) && target.mayCancel();
-        new PatientStep(target.sessions(), trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel)
+        new PatientStep(target.sessions(), trouble::waitFor, () -> !loops.closed() && wanted.getAsBoolean(), mayCancel)
                 .run(step);
     }
 
-    public Chores chores() {
-        return chores;
+    public WorkerLoops loops() {
+        return loops;
     }
 
     public Streams streams() {
@@ -127,6 +127,6 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        chores.close();
+        loops.close();
     }
 }

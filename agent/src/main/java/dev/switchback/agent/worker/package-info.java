@@ -1,5 +1,5 @@
 /**
- * The background loops that take a shard through its orders. A {@link Workplace} must make each of its steps safe to
+ * The background loops that take a shard through its orders. A {@link ShardOrLink} must make each of its steps safe to
  * repeat.
  */
 @NullMarked

@@ -26,7 +26,7 @@ class IndexConfirmerTest {
     void aBacklogThatIsDrainingIsNoOutage() {
         Feed.Entry entry = new Feed.Entry(List.of("7"), new Version(new Epoch(1), 1), "{}", null, 1);
         AtomicReference<Feed.Batch> batch = new AtomicReference<>(new Feed.Batch(List.of(entry), 1, true));
-        Index index = IndexOutageTest.index(
+        ServedIndex index = IndexOutageTest.index(
                 fake(Feed.class, Map.of("take", _ -> batch.get(), "clear", _ -> true)),
                 fake(SearchStore.class, Map.of("write", _ -> Map.of())),
                 LAYOUT);

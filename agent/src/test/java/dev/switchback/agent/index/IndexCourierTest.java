@@ -41,7 +41,7 @@ class IndexCourierTest {
     private final AtomicInteger takes = new AtomicInteger();
     private final CompletableFuture<Void> sending = new CompletableFuture<>();
     private volatile CompletableFuture<Void> hold = CompletableFuture.completedFuture(null);
-    private final Index index = IndexOutageTest.index(
+    private final ServedIndex index = IndexOutageTest.index(
             fake(Feed.class, Map.of("take", this::take, "clear", this::clear)),
             fake(SearchStore.class, Map.of("write", this::send)),
             LAYOUT);
@@ -106,7 +106,7 @@ class IndexCourierTest {
     void untilAnAdoptedIndexServesADocumentThatWouldLoseAFieldIsSparedAndNamed() {
         IndexLayout adopted = new IndexLayout(LAYOUT.id(), null, new IndexDesign("staff", 100));
         List<Object> misfits = new CopyOnWriteArrayList<>();
-        Index adopting = IndexOutageTest.index(
+        ServedIndex adopting = IndexOutageTest.index(
                 fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1]))),
                 fake(
                         SearchStore.class,

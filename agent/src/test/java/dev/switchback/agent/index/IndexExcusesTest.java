@@ -25,8 +25,8 @@ class IndexExcusesTest {
     private static final Epoch LIFTED = new Epoch(6);
 
     private final List<Shard> shards = List.of(new Shard(), new Shard());
-    private final Index index =
-            new Index(orders(), null, null, shard -> shards.get(shard).feed(), Thread::startVirtualThread);
+    private final ServedIndex index =
+            new ServedIndex(orders(), null, null, shard -> shards.get(shard).feed(), Thread::startVirtualThread);
     private final IndexExcuses excuses = new IndexExcuses(index, 1, LAYOUT, Thread::startVirtualThread);
     private final CompletableFuture<Done> delivery = new CompletableFuture<>();
 

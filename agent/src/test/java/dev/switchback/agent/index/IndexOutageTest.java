@@ -16,10 +16,10 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Checkpoints;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.WriteAliases;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +50,7 @@ public class IndexOutageTest {
     @ValueSource(ints = {404, 412})
     void aRetryLearnsOfItsFirstTryOnlyOnceTheIndexHasThat(int status) {
         CompletableFuture<List<Feed.Entry>> outbox = new CompletableFuture<>();
-        Index index = index(fake(Feed.class, Map.of("take", _ -> new Feed.Batch(outbox.join(), 0, false))));
+        ServedIndex index = index(fake(Feed.class, Map.of("take", _ -> new Feed.Batch(outbox.join(), 0, false))));
         DataReply refusal = DataReply.failed(status, "refused", "");
         Pending retry = new Pending(
                 List.of(), List.of(List.of("7")), 0, 0, new CompletableFuture<>(), new CompletableFuture<>());
@@ -183,9 +183,9 @@ public class IndexOutageTest {
                         "judge",
                                 values -> (long) values[1] > onDisk ? SearchStore.Disk.OLD : SearchStore.Disk.WITNESSED,
                         "closeRevived", _ -> true,
-                        "doors", _ -> fake(Doors.class, Map.of())));
+                        "doors", _ -> fake(WriteAliases.class, Map.of())));
         IndexLayout layout = SearchesTest.layout("new", NEW.id().value());
-        Index index = index(fake(Feed.class, Map.of("checkpoints", _ -> shard)), store, layout);
+        ServedIndex index = index(fake(Feed.class, Map.of("checkpoints", _ -> shard)), store, layout);
 
         try (IndexWatch watch = new IndexWatch(index, layout)) {
             boolean latestWritesSuffice = watch.catchUp(
@@ -211,7 +211,7 @@ public class IndexOutageTest {
                         "failingAliases", _ -> Optional.empty(),
                         "openAliases", _ -> note.apply("open"),
                         "shutAliases", _ -> note.apply("shut")));
-        Index index = index(
+        ServedIndex index = index(
                 fake(Feed.class, Map.of("fence", _ -> fence)),
                 store,
                 SearchesTest.layout("old", OLD.value()),
@@ -244,11 +244,11 @@ public class IndexOutageTest {
                 _ -> Standing.UNSURE);
     }
 
-    private static Index index(Feed feed) {
+    private static ServedIndex index(Feed feed) {
         return index(feed, fake(SearchStore.class, Map.of()), NEW);
     }
 
-    static Index index(Feed feed, SearchStore store, IndexLayout... attached) {
+    static ServedIndex index(Feed feed, SearchStore store, IndexLayout... attached) {
         IndexOrders orders = new IndexOrders(
                 "staff",
                 "people",
@@ -265,7 +265,7 @@ public class IndexOutageTest {
                 Epoch.NONE);
         Slicing oneShard =
                 new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
-        return new Index(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);
+        return new ServedIndex(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);
     }
 
     /** Any other call finds the store down. */

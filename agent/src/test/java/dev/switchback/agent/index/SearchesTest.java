@@ -44,7 +44,7 @@ class SearchesTest {
     private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
     private final AtomicInteger newRefreshes = new AtomicInteger();
     private final AtomicInteger fenceReads = new AtomicInteger();
-    private final Index index = index();
+    private final ServedIndex index = index();
     private final Searches searches = index.searches();
     private volatile IntConsumer beforeFenceRead = _ -> {};
     private volatile Runnable duringSearch = () -> {};
@@ -228,7 +228,7 @@ class SearchesTest {
                 : oldRefreshBegan.complete(true) && testEnded.join();
     }
 
-    private Index index() {
+    private ServedIndex index() {
         SearchStore.Runs runs = new SearchStore.Runs(Map.of());
         SearchStore store = fake(
                 SearchStore.class,

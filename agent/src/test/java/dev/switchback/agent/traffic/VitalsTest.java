@@ -19,7 +19,7 @@ class VitalsTest {
     private final Pinged shard = new Pinged();
     private final Outage writes = new Outage("leave-0", () -> nowNanos);
     private final Outage looks = new Outage("leave-0", () -> nowNanos);
-    private final Vitals vitals = new Vitals(store, shard, new Leeway(() -> nowNanos), () -> nowNanos);
+    private final Vitals vitals = new Vitals(store, shard, new SlowStoreLimit(() -> nowNanos), () -> nowNanos);
 
     @Test
     void aStoreThatAnswersNothingIsLostAtTheLimitWithOrWithoutWrites() {

@@ -2,8 +2,8 @@ package dev.switchback.agent.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -12,19 +12,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PatientStepTest {
-    private static final Holder SLOW = new Holder(1, "3/1", "pid 1");
+    private static final LockHolder SLOW = new LockHolder(1, "3/1", "pid 1");
 
     /** A transaction that is seen running for so many looks, which are at least 10 ms apart. */
     private static final class Lingering implements Sessions {
         int looksLeft;
 
         @Override
-        public List<Holder> stillRunning(List<Holder> holders) {
+        public List<LockHolder> stillRunning(List<LockHolder> holders) {
             return --looksLeft > 0 ? holders : List.of();
         }
 
         @Override
-        public void cancel(Holder holder) {}
+        public void cancel(LockHolder holder) {}
     }
 
     @Test

@@ -23,11 +23,11 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Authority;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
-import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -46,7 +46,7 @@ class ShardTargetTest {
     private static final Layout NEW = layout(SECOND);
 
     private final FakeShard shard = new FakeShard();
-    private final HeldRemnant remnant = new HeldRemnant();
+    private final HeldRemnant moveLeftovers = new HeldRemnant();
 
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
@@ -81,18 +81,18 @@ class ShardTargetTest {
         shard.facts = facts(SECOND, null);
         try (ShardTarget worker = start(removing(false))) {
             await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
-            assertThat(remnant.holders).isNotEmpty();
+            assertThat(moveLeftovers.holders).isNotEmpty();
 
             worker.obey(removing(true));
 
-            await("the session is ended", () -> remnant.holders.isEmpty());
+            await("the session is ended", () -> moveLeftovers.holders.isEmpty());
         }
     }
 
     @Test
     void aHandoffStillSaysWhoIsInItsWayOnceAVerificationIsOrdered() {
         shard.facts = facts(FIRST, MirrorFacts.untouched(NEW.id()));
-        shard.holders = List.of(new Holder(7, "3/1", "pid 7"));
+        shard.holders = List.of(new LockHolder(7, "3/1", "pid 7"));
         try (ShardTarget worker = start(migrating(1))) {
             await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
 
@@ -154,7 +154,7 @@ class ShardTargetTest {
         return ShardTarget.start(
                 orders,
                 0,
-                new WholeShard(orders, 0, shard, (_, _) -> remnant, _ -> true, Optional::empty),
+                new WholeShard(orders, 0, shard, (_, _) -> moveLeftovers, _ -> true, Optional::empty),
                 new WriteLatency(new Hops(), new Governor()),
                 new ShadowReads(),
                 _ -> List.of(),
@@ -201,8 +201,8 @@ class ShardTargetTest {
         return new ShardFacts("boot", true, epoch, List.of(new Route(epoch, OLD.id())), OLD.id(), mirror, null);
     }
 
-    private static final class HeldRemnant implements Remnant {
-        volatile List<Holder> holders = List.of(new Holder(7, "3/1", "pid 7"));
+    private static final class HeldRemnant implements MoveLeftovers {
+        volatile List<LockHolder> holders = List.of(new LockHolder(7, "3/1", "pid 7"));
 
         @Override
         public void remove(LockAttempt attempt) {
@@ -212,12 +212,12 @@ class ShardTargetTest {
         }
 
         @Override
-        public List<Holder> stillRunning(List<Holder> earlier) {
+        public List<LockHolder> stillRunning(List<LockHolder> earlier) {
             return holders;
         }
 
         @Override
-        public void cancel(Holder holder) {
+        public void cancel(LockHolder holder) {
             holders = List.of();
         }
     }
@@ -229,7 +229,7 @@ class ShardTargetTest {
         final AtomicInteger looksWhileReleasing = new AtomicInteger();
         volatile ShardFacts facts;
         volatile boolean diskFull;
-        volatile List<Holder> holders = List.of();
+        volatile List<LockHolder> holders = List.of();
 
         @Override
         public Optional<Look> look(DatasetOrders orders) {
@@ -273,7 +273,7 @@ class ShardTargetTest {
         }
 
         @Override
-        public List<Holder> stillRunning(List<Holder> earlier) {
+        public List<LockHolder> stillRunning(List<LockHolder> earlier) {
             return holders;
         }
 
@@ -288,7 +288,7 @@ class ShardTargetTest {
         }
 
         @Override
-        public void cancel(Holder holder) {}
+        public void cancel(LockHolder holder) {}
 
         @Override
         public void refit(DatasetOrders orders, LockAttempt attempt) {

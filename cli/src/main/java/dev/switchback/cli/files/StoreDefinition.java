@@ -28,7 +28,7 @@ public record StoreDefinition(StoreSpec spec, boolean hadPasswords) {
 
     /** Explains a refusal in an {@link IllegalArgumentException}. */
     public static StoreDefinition of(String name, List<String> urls) {
-        return ofShards(name, urls.stream().map(ShardUrl::parse).toList());
+        return ofShards(name, urls.stream().map(RedactedUrl::parse).toList());
     }
 
     /** The definition in a {@code store} field, or null where that only names a store. */
@@ -48,17 +48,17 @@ public record StoreDefinition(StoreSpec spec, boolean hadPasswords) {
         return ofShards(definition.required("name").text(), shards(definition.required("shards")));
     }
 
-    private static StoreDefinition ofShards(String name, List<ShardUrl> shards) {
+    private static StoreDefinition ofShards(String name, List<RedactedUrl> shards) {
         return new StoreDefinition(
-                new StoreSpec(name, shards.stream().map(ShardUrl::url).toList()),
-                shards.stream().anyMatch(ShardUrl::hadPassword));
+                new StoreSpec(name, shards.stream().map(RedactedUrl::url).toList()),
+                shards.stream().anyMatch(RedactedUrl::hadPassword));
     }
 
-    private static List<ShardUrl> shards(YamlValue list) {
-        List<ShardUrl> shards = new ArrayList<>();
+    private static List<RedactedUrl> shards(YamlValue list) {
+        List<RedactedUrl> shards = new ArrayList<>();
         Set<String> seen = new HashSet<>();
         for (YamlValue item : list.items()) {
-            ShardUrl shard = item.parsed(ShardUrl::parse);
+            RedactedUrl shard = item.parsed(RedactedUrl::parse);
             if (!seen.add(shard.url())) {
                 throw item.error("this shard is listed twice");
             }

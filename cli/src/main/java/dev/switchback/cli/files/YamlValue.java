@@ -139,7 +139,7 @@ record YamlValue(YamlFile file, Node node, String path) {
         if (scalar.getScalarStyle() != ScalarStyle.LITERAL && foldsAComment()) {
             throw error("YAML joins these lines, so '--' would hide the SQL after it; put the SQL in a '|' block");
         }
-        SqlText.firstTypography(sql).ifPresent(at -> {
+        FileSql.firstTypography(sql).ifPresent(at -> {
             char found = sql.charAt(at);
             throw file.errorAt(
                     node,
@@ -153,7 +153,7 @@ record YamlValue(YamlFile file, Node node, String path) {
 
     /** SQL that will stand inside other SQL, and so must not end in a semicolon. */
     String query() {
-        String query = SqlText.withoutEnding(sql());
+        String query = FileSql.withoutEnding(sql());
         if (query.isEmpty()) {
             throw error("holds no query");
         }

@@ -37,7 +37,7 @@ public record Dataset(
         Reported reported,
         Layout layout,
         @Nullable Migration migration,
-        List<Shard> shards,
+        List<ShardRecord> shards,
         Epoch shapedAt,
         @Nullable Ending ending) {
 
@@ -81,7 +81,7 @@ public record Dataset(
     }
 
     /** Such as {@code main-0}, or {@code main-0→leave-0} for a link. */
-    public String nameOf(Shard shard) {
+    public String nameOf(ShardRecord shard) {
         Link link = slicing.link(shard.number());
         return store.shardName(link.from())
                 + (moving() ? "→" + running().move().store().shardName(link.to()) : "");
@@ -94,24 +94,24 @@ public record Dataset(
     /** How many slices are meant to have this layout as their authority. */
     public int slicesIntendedFor(LayoutId authority) {
         return shards.stream()
-                .mapToInt(shard -> Shard.count(shard.intent().routes(), authority))
+                .mapToInt(shard -> ShardRecord.count(shard.intent().routes(), authority))
                 .sum();
     }
 
     /** Whether every shard has reported its latest intent. */
     public boolean everyShardReported() {
-        return shards.stream().allMatch(Shard::reported);
+        return shards.stream().allMatch(ShardRecord::reported);
     }
 
-    public List<String> namesOf(Predicate<Shard> chosen) {
+    public List<String> namesOf(Predicate<ShardRecord> chosen) {
         return shards.stream().filter(chosen).map(this::nameOf).toList();
     }
 
     public boolean logIsBehind() {
-        return shards.stream().anyMatch(Shard::aheadOfLog);
+        return shards.stream().anyMatch(ShardRecord::aheadOfLog);
     }
 
-    public boolean lostSchema(Shard shard) {
+    public boolean lostSchema(ShardRecord shard) {
         return stage == DatasetOrders.Stage.ACTIVE && shard.seen().releasedAt().isAfter(Epoch.NONE);
     }
 
@@ -140,7 +140,7 @@ public record Dataset(
     }
 
     /** The number under which the indexes know this shard or link. */
-    public int feederOf(Shard shard) {
+    public int feederOf(ShardRecord shard) {
         return feeders().shardOf(shard.number());
     }
 
@@ -184,17 +184,18 @@ public record Dataset(
     Dataset withIntents(Epoch counter, Map<Integer, Intent> intents) {
         return withShards(
                 counter,
-                shard -> new Shard(shard.number(), intents.getOrDefault(shard.number(), shard.intent()), shard.seen()));
+                shard -> new ShardRecord(
+                        shard.number(), intents.getOrDefault(shard.number(), shard.intent()), shard.seen()));
     }
 
     Dataset withSightings(Map<Integer, Sighting> sightings) {
         return withShards(
                 epoch,
-                shard -> new Shard(
+                shard -> new ShardRecord(
                         shard.number(), shard.intent(), sightings.getOrDefault(shard.number(), shard.seen())));
     }
 
-    private Dataset withShards(Epoch counter, UnaryOperator<Shard> change) {
+    private Dataset withShards(Epoch counter, UnaryOperator<ShardRecord> change) {
         return new Dataset(
                 spec,
                 store,

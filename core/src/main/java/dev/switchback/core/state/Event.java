@@ -42,7 +42,7 @@ public sealed interface Event {
     record MigrationEnded(EndedMigration migration, Layout remaining) implements Event {}
 
     /** Numbers the shards anew, as of the dataset's next epoch, which the same decision gives to all of them. */
-    record Reshaped(String dataset, StoreSpec store, Slicing slicing, List<Shard> shards) implements Event {}
+    record Reshaped(String dataset, StoreSpec store, Slicing slicing, List<ShardRecord> shards) implements Event {}
 
     record EndingSet(String dataset, @Nullable Ending ending) implements Event {}
 

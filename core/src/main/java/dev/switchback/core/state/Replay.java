@@ -27,7 +27,7 @@ final class Replay {
     private AuditLog audit;
     private List<Receipt> receipts;
     private Map<String, ServiceSpec> services;
-    private Search search;
+    private SearchState search;
     private List<String> recovering;
     private Policy policy;
     private @Nullable Announced announced;
@@ -107,7 +107,7 @@ final class Replay {
                 Map<String, EndedIndexMigration> others = new TreeMap<>(search.ended());
                 others.values()
                         .removeIf(end -> end.contracted() && end.plan().index().equals(released.index()));
-                search = new Search(
+                search = new SearchState(
                         search.stores(),
                         without(search.indexes(), released.index()),
                         Collections.unmodifiableMap(others));

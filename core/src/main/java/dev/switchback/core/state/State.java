@@ -31,7 +31,7 @@ public record State(
         AuditLog audit,
         List<Receipt> receipts,
         Map<String, ServiceSpec> services,
-        Search search,
+        SearchState search,
         List<String> recovering,
         Policy policy,
         @Nullable Announced announced) {
@@ -39,7 +39,7 @@ public record State(
     /** Format 1 has no services, format 2 no search, and format 3 no recovery or policy. */
     public State {
         services = Objects.requireNonNullElse(services, Map.of());
-        search = Objects.requireNonNullElse(search, Search.EMPTY);
+        search = Objects.requireNonNullElse(search, SearchState.EMPTY);
         recovering = Objects.requireNonNullElse(recovering, List.of());
         policy = Objects.requireNonNullElse(policy, Policy.EMPTY);
     }
@@ -56,7 +56,7 @@ public record State(
             AuditLog.EMPTY,
             List.of(),
             Map.of(),
-            Search.EMPTY,
+            SearchState.EMPTY,
             List.of(),
             Policy.EMPTY,
             null);

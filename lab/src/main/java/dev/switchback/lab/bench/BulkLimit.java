@@ -1,7 +1,7 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.data.Documents;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import java.nio.charset.StandardCharsets;
 import java.util.Queue;
@@ -44,7 +44,7 @@ final class BulkLimit {
     }
 
     private static byte[] request(Employees employees, int firstId) {
-        Documents documents = new Documents(employees);
+        ExpectedDocuments documents = new ExpectedDocuments(employees);
         return IntStream.rangeClosed(firstId, Math.min(employees.count(), firstId + DOCUMENTS_PER_BULK - 1))
                 .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n" + documents.first(id) + "\n")
                 .collect(Collectors.joining())

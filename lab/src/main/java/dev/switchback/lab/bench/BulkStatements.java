@@ -1,7 +1,7 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
 import java.io.StringReader;
@@ -62,11 +62,11 @@ final class BulkStatements {
         plainSeconds += plain;
     }
 
-    private double seconds(Shards server, String group, Bulk bulk) throws SQLException, IOException {
+    private double seconds(DirectShards server, String group, Bulk bulk) throws SQLException, IOException {
         try (Connection connection = server.connect(0)) {
             Usage usage = fleet.usage();
             CostFleet.require(bulk.rowsChanged(connection) == rows, "a statement did not change " + rows + " rows");
-            Waiting.sleep(LoneCalls.AFTERMATH);
+            Waiting.sleep(LoneCallCosts.AFTERMATH);
             return usage.seconds().getOrDefault(group, Double.NaN);
         }
     }

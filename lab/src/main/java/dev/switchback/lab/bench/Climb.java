@@ -39,7 +39,7 @@ final class Climb {
         setup.warmUp(job, settledRate);
     }
 
-    Report addTo(Report report, Setup setup) {
+    BenchReport addTo(BenchReport report, Setup setup) {
         return report.put("wanted_writes_per_second", setup.rate).put("writes_per_second", settledRate);
     }
 

@@ -30,7 +30,7 @@ record Confirmation(double millis, double withGateMillis) {
         return took;
     }
 
-    static Report addTo(Report report, List<Confirmation> all) {
+    static BenchReport addTo(BenchReport report, List<Confirmation> all) {
         return report.cost("confirm_ms", all, Confirmation::millis)
                 .cost("confirm_with_gate_ms", all, Confirmation::withGateMillis);
     }

@@ -1,11 +1,11 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.fleet.FleetMembers;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.fleet.Members;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Operator;
@@ -57,7 +57,7 @@ final class ControlScenario implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
-            Members members = Members.create(rig.fleetFolder(), new FleetSpec(1, 1, 2, Map.of()));
+            FleetMembers members = FleetMembers.create(rig.fleetFolder(), new FleetSpec(1, 1, 2, Map.of()));
             List<String> controllers = members.names().stream()
                     .filter(name -> members.role(name).equals("controller"))
                     .toList();
@@ -81,7 +81,7 @@ final class ControlScenario implements Callable<Integer> {
 
     private double start(Rig rig, Operator operator) {
         operator.run(Stream.concat(
-                        Stream.of("store", Shards.MAIN),
+                        Stream.of("store", DirectShards.MAIN),
                         IntStream.range(0, shards)
                                 .mapToObj(shard -> "postgresql://lab@shard-" + shard + ".invalid/lab"))
                 .toArray(String[]::new));
@@ -107,7 +107,7 @@ final class ControlScenario implements Callable<Integer> {
                     .filter(table -> !routesAllTo(table, forward ? 1 : 0))
                     .count();
         }
-        Report report = new Report()
+        BenchReport report = new BenchReport()
                 .put("scenario", "control")
                 .put("cores", Runtime.getRuntime().availableProcessors())
                 .put("shards", shards)
@@ -122,7 +122,7 @@ final class ControlScenario implements Callable<Integer> {
         report.put("idle_megabytes_per_second", (standIns.bytesReceived() - bytes) / 2e6 / pauseSeconds)
                 .put("idle_leader_cores", idle.cores().getOrDefault("controller", Double.NaN))
                 .put("leader_kept", Objects.equals(leader, operator.cluster().leader()));
-        Memory memory = new Memory();
+        PeakMemory memory = new PeakMemory();
         memory.note(rig);
         return Race.finish(memory.addTo(Confirmation.addTo(report, confirmations)), violations);
     }

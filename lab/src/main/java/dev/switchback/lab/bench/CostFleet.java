@@ -3,15 +3,15 @@ package dev.switchback.lab.bench;
 import dev.switchback.cli.Main;
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetProcess;
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.lab.load.SearchLoad;
-import dev.switchback.lab.load.Tokens;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -67,8 +67,8 @@ final class CostFleet {
                 .toArray(String[]::new));
         if (!flush) {
             for (List<String> urls : Fleet.superuserUrls(rig.fleetFolder()).values()) {
-                new Shards(urls).execute("ALTER SYSTEM SET fsync = off");
-                new Shards(urls).execute("SELECT pg_reload_conf()");
+                new DirectShards(urls).execute("ALTER SYSTEM SET fsync = off");
+                new DirectShards(urls).execute("SELECT pg_reload_conf()");
             }
         }
     }
@@ -103,17 +103,17 @@ final class CostFleet {
         command("cutover", migration == Migration.MOVE ? "move" : Job.MIGRATION, "--wait");
     }
 
-    Shards twin() {
-        return Shards.of(rig.fleet(), TWIN);
+    DirectShards twin() {
+        return DirectShards.of(rig.fleet(), TWIN);
     }
 
     Web router() {
-        return new Web(rig.fleet().routers().getFirst(), Tokens.of(rig.fleet()));
+        return new Web(rig.fleet().routers().getFirst(), FleetToken.of(rig.fleet()));
     }
 
     /** Leaves autovacuum nothing of the work before, which it would otherwise do at any moment of the next figure. */
     void vacuum() {
-        rig.fleet().stores().values().forEach(urls -> new Shards(urls).execute("VACUUM (ANALYZE)"));
+        rig.fleet().stores().values().forEach(urls -> new DirectShards(urls).execute("VACUUM (ANALYZE)"));
     }
 
     /** Starts counting {@link #SERVERS}, {@link #TWIN}, {@link #NODES} and any {@link #SEARCH} server. */
@@ -126,7 +126,7 @@ final class CostFleet {
         long records = twin().sum(RECORDS_DIGEST);
         require(rig.shards().sum(RECORDS_DIGEST) == records, "the table differs from its twin");
         if (migration == Migration.MOVE) {
-            require(Shards.of(rig.fleet(), TARGET).sum(RECORDS_DIGEST) == records, "the new store differs");
+            require(DirectShards.of(rig.fleet(), TARGET).sum(RECORDS_DIGEST) == records, "the new store differs");
         } else if (migration == Migration.SPLIT) {
             String periods =
                     "(SELECT id, p.* FROM employees, jsonb_to_recordset(pay_history) p(period text, gross numeric))";
@@ -139,7 +139,7 @@ final class CostFleet {
         if (migration != Migration.INDEX) {
             return;
         }
-        Documents documents = new Documents(rig.employees());
+        ExpectedDocuments documents = new ExpectedDocuments(rig.employees());
         for (List<Integer> ids : contents.keySet().stream()
                 .gather(Gatherers.windowFixed(IDS_IN_A_SEARCH))
                 .toList()) {

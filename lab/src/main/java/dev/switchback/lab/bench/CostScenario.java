@@ -101,7 +101,7 @@ final class CostScenario implements Callable<Integer> {
                 }
             }
         }
-        Report report = new Report()
+        BenchReport report = new BenchReport()
                 .put("scenario", "cost")
                 .put("seed", seed)
                 .put("runs", runs)
@@ -125,7 +125,7 @@ final class CostScenario implements Callable<Integer> {
     }
 
     private void measure(Part part, CostFleet fleet) throws Exception {
-        LoneCalls lone = new LoneCalls(fleet, calls, this::note);
+        LoneCallCosts lone = new LoneCallCosts(fleet, calls, this::note);
         switch (part) {
             case ADOPTED -> {
                 fleet.upWithTwin(Migration.NONE);

@@ -88,7 +88,7 @@ final class Drive implements Callable<Integer> {
             for (int at = 0; at < seconds.size(); at++) {
                 Bench.progress(beganAt.plusSeconds(at) + " " + seconds.get(at).summary());
             }
-            Report report = new Report()
+            BenchReport report = new BenchReport()
                     .put("scenario", "drive")
                     .put("writes_per_second", rate)
                     .put("requests", load.exchanges().size());

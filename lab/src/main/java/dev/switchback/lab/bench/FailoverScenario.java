@@ -1,6 +1,6 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
@@ -51,7 +51,7 @@ final class FailoverScenario implements Callable<Integer> {
     public Integer call() {
         List<JobRun> runs = new ArrayList<>();
         List<Figures> calm = new ArrayList<>();
-        Memory memory = new Memory();
+        PeakMemory memory = new PeakMemory();
         for (int run = 0; run < setup.runs; run++) {
             try (Rig rig = setup.rig(run);
                     Job job = Job.adopt(rig)) {
@@ -70,7 +70,7 @@ final class FailoverScenario implements Callable<Integer> {
                 calm.add(load.figures(CALM::equals));
             }
         }
-        Report report = climb.addTo(setup.report("failover"), setup)
+        BenchReport report = climb.addTo(setup.report("failover"), setup)
                 .job(runs)
                 .cost("calm_write_p99_ms", calm, Figures::writeP99)
                 .cost("calm_longest_wait_ms", calm, Figures::longestWait);
@@ -92,7 +92,7 @@ final class FailoverScenario implements Callable<Integer> {
     private void killEach(Rig rig, Job job) {
         ClusterStatus cluster = job.operator().cluster();
         ClusterStatus.AgentStatus agent = cluster.agents().getFirst();
-        IntPredicate ofAgent = shard -> agent.shards().contains(Shards.MAIN + "-" + shard);
+        IntPredicate ofAgent = shard -> agent.shards().contains(DirectShards.MAIN + "-" + shard);
         Map<String, Long> killed = new LinkedHashMap<>();
         killed.put("agent", kill(rig, job.load(), "agent", agent.name()));
         killed.put(

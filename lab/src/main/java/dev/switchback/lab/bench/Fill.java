@@ -1,7 +1,7 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Shards;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -14,7 +14,7 @@ final class Fill implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        QuillmarkTables.load(Shards.of(outside.fleet()), outside.employees(), outside.part());
+        QuillmarkTables.load(DirectShards.of(outside.fleet()), outside.employees(), outside.part());
         return 0;
     }
 }

@@ -1,7 +1,7 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
@@ -119,14 +119,14 @@ final class MoveScenario implements Callable<Integer> {
     }
 
     private static TableCopy copy(Rig rig) {
-        return new TableCopy(rig.shards(), Shards.of(rig.fleet(), NEW_STORE), rig.employees());
+        return new TableCopy(rig.shards(), DirectShards.of(rig.fleet(), NEW_STORE), rig.employees());
     }
 
-    private Report report(List<Ours> ours, Map<ReplicationPeer.Sync, List<PeerRun>> peers, List<Double> limits) {
-        Report report = race.report(setup, "move");
+    private BenchReport report(List<Ours> ours, Map<ReplicationPeer.Sync, List<PeerRun>> peers, List<Double> limits) {
+        BenchReport report = race.report(setup, "move");
         if (!ours.isEmpty()) {
             report.put("rows", setup.records)
-                    .put("bytes", Math.round(Report.median(ours, Ours::bytes)))
+                    .put("bytes", Math.round(BenchReport.median(ours, Ours::bytes)))
                     .cost("seconds_to_resume_after_detach", ours, Ours::secondsToResume)
                     .put(
                             "failed_in_outage",
@@ -135,7 +135,7 @@ final class MoveScenario implements Callable<Integer> {
         peers.forEach((sync, runs) ->
                 report.cost("peer_%s_seconds".formatted(sync.name().toLowerCase(Locale.ROOT)), runs, PeerRun::seconds));
         List<PeerRun> fastest = peers.values().stream()
-                .min(Comparator.comparingDouble(runs -> Report.median(runs, PeerRun::seconds)))
+                .min(Comparator.comparingDouble(runs -> BenchReport.median(runs, PeerRun::seconds)))
                 .orElse(List.of());
         return report.race(
                 ours.stream().map(Ours::job).toList(), "logical replication, then an ordered compare", fastest, limits);

@@ -1,8 +1,8 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 
 /** The least time that the split could take: no load, no triggers, no compare, and every core at work. */
 final class OfflineLimit {
@@ -11,11 +11,11 @@ final class OfflineLimit {
     private OfflineLimit() {}
 
     /** Times it with the primary key built afterwards and with the key in place, and gives the better. */
-    static double seconds(Shards shards, Employees employees) {
+    static double seconds(DirectShards shards, Employees employees) {
         return Math.min(seconds(shards, employees, false), seconds(shards, employees, true));
     }
 
-    private static double seconds(Shards shards, Employees employees, boolean keyFirst) {
+    private static double seconds(DirectShards shards, Employees employees, boolean keyFirst) {
         int streams = shards.streamsForAllCores();
         long start = System.nanoTime();
         shards.execute(
@@ -23,7 +23,7 @@ final class OfflineLimit {
                         + (keyFirst ? PRIMARY_KEY : ""));
         shards.inParallel(streams, (connection, shard, stream) -> {
             KeyRange range = KeyRange.share(employees, stream, streams);
-            return Shards.execute(connection, Resources.sql("limit-copy").formatted(range.after(), range.last()));
+            return DirectShards.execute(connection, Resources.sql("limit-copy").formatted(range.after(), range.last()));
         });
         shards.execute(Resources.sql("limit-settings").formatted(streams)
                 + (keyFirst ? "" : PRIMARY_KEY)

@@ -1,9 +1,9 @@
 package dev.switchback.lab.bench;
 
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Part;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.ShardSlice;
 import dev.switchback.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +45,7 @@ final class Outside {
 
     FleetInfo fleet() throws IOException {
         FleetInfo fleet = Json.read(Files.readAllBytes(cluster), FleetInfo.class);
-        int shards = Shards.of(fleet).count();
+        int shards = DirectShards.of(fleet).count();
         if (shards % parts != 0 || part < 0 || part >= parts) {
             throw new CommandLine.ParameterException(
                     command.commandLine(),
@@ -58,7 +58,7 @@ final class Outside {
         return new Employees(records, seed);
     }
 
-    Part part() {
-        return new Part(part, parts);
+    ShardSlice part() {
+        return new ShardSlice(part, parts);
     }
 }

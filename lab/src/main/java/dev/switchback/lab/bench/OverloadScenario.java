@@ -60,7 +60,7 @@ final class OverloadScenario implements Callable<Integer> {
     @Option(names = "--keep", description = "Keep the stopped fleet's folder, with its logs.")
     private boolean keep;
 
-    private final Report report = new Report().put("scenario", "overload");
+    private final BenchReport report = new BenchReport().put("scenario", "overload");
 
     /** The requests that ended in some seconds. */
     private record Span(List<Exchange> calls, long from, int seconds) {

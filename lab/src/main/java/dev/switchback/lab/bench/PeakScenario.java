@@ -16,7 +16,7 @@ final class PeakScenario implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Report report = setup.report("peak");
+        BenchReport report = setup.report("peak");
         List<JobRun> runs = Series.run(setup, climb, report, (rig, job) -> {
             Usage usage = new Usage(rig.fleet().processes());
             Steps.Verified verified = job.start(List.of(), new Commentary());

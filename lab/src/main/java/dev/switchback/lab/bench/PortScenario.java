@@ -3,10 +3,10 @@ package dev.switchback.lab.bench;
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.PgBouncer;
 import dev.switchback.lab.data.Pgbench;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Waiting;
@@ -82,11 +82,11 @@ final class PortScenario implements Callable<Integer> {
         private final Rig rig;
         private final Operator operator;
         private final String program;
-        private final Shards oldStore;
-        private final Shards newStore;
-        private final Shards port;
+        private final DirectShards oldStore;
+        private final DirectShards newStore;
+        private final DirectShards port;
         private final Map<String, String> loads = new LinkedHashMap<>();
-        private final Report report = new Report()
+        private final BenchReport report = new BenchReport()
                 .put("scenario", "port")
                 .put("runs", runs)
                 .put("cores", Runtime.getRuntime().availableProcessors())
@@ -95,15 +95,15 @@ final class PortScenario implements Callable<Integer> {
         Session(Rig rig, FleetInfo fleet) {
             this.rig = rig;
             operator = new Operator(rig.fleetFolder());
-            program = Pgbench.program(new Shards(Objects.requireNonNull(
-                    Fleet.superuserUrls(rig.fleetFolder()).get(Shards.MAIN))));
-            oldStore = Shards.of(fleet);
-            newStore = Shards.of(fleet, NEW_STORE);
-            port = Shards.onPort(fleet, "accounts", 1);
+            program = Pgbench.program(new DirectShards(Objects.requireNonNull(
+                    Fleet.superuserUrls(rig.fleetFolder()).get(DirectShards.MAIN))));
+            oldStore = DirectShards.of(fleet);
+            newStore = DirectShards.of(fleet, NEW_STORE);
+            port = DirectShards.onPort(fleet, "accounts", 1);
             loads.put("select", "--builtin=select-only");
             loads.put("update", "--file=" + rig.file("update.sql", UPDATE));
             loads.put("tpcb", "--builtin=tpcb-like");
-            for (Shards store : List.of(oldStore, newStore)) {
+            for (DirectShards store : List.of(oldStore, newStore)) {
                 Pgbench.start(program, store, "--initialize", "--scale=" + scale)
                         .report();
             }
@@ -116,7 +116,7 @@ final class PortScenario implements Callable<Integer> {
         void outsideAMove() throws IOException {
             oldStore.execute("ALTER ROLE CURRENT_USER SET synchronous_commit = off");
             try (PgBouncer pooler = PgBouncer.start(oldStore.urls().getFirst(), "session", rig.folder())) {
-                Map<String, Shards> ways = new LinkedHashMap<>();
+                Map<String, DirectShards> ways = new LinkedHashMap<>();
                 ways.put("direct", oldStore);
                 ways.put("pgbouncer", pooler.database());
                 ways.put("port", port);
@@ -171,7 +171,7 @@ final class PortScenario implements Callable<Integer> {
         }
 
         /** The ways take turns. Gives each round's medians. */
-        private List<Map<String, Double>> time(String mode, Map<String, Shards> ways) throws IOException {
+        private List<Map<String, Double>> time(String mode, Map<String, DirectShards> ways) throws IOException {
             Bench.progress(mode + ": warming up");
             String[] mixed = Stream.concat(
                             loads.values().stream(),
@@ -195,14 +195,14 @@ final class PortScenario implements Callable<Integer> {
             return rounds;
         }
 
-        private double medianMicros(Shards database, String load) throws IOException {
+        private double medianMicros(DirectShards database, String load) throws IOException {
             Pgbench run = start(database, load, "--time=" + seconds);
             run.report();
             double[] micros = loggedMicros(run);
             return micros[micros.length / 2];
         }
 
-        private Pgbench start(Shards database, String load, String... more) {
+        private Pgbench start(DirectShards database, String load, String... more) {
             Stream<String> usual = Stream.of(
                     load, "--no-vacuum", "--protocol=prepared", "--scale=" + scale, "--log", "--log-prefix=" + log(""));
             return Pgbench.start(

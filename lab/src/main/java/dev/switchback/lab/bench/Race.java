@@ -122,7 +122,7 @@ final class Race {
         }
     }
 
-    Report report(Setup setup, String scenario) {
+    BenchReport report(Setup setup, String scenario) {
         return setup.report(scenario)
                 .put("paced_to_ratio", ratio)
                 .put("throttle", throttle == Feedback.ON)
@@ -130,11 +130,11 @@ final class Race {
     }
 
     /** Prints the report, and gives the exit code. */
-    static int finish(Report report, List<JobRun> ours) {
+    static int finish(BenchReport report, List<JobRun> ours) {
         return finish(report, ours.stream().mapToLong(JobRun::violations).sum());
     }
 
-    static int finish(Report report, long violations) {
+    static int finish(BenchReport report, long violations) {
         System.out.println(report.put("violations", violations).json());
         return violations == 0 ? 0 : 1;
     }

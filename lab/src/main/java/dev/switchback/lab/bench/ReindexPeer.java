@@ -1,6 +1,6 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
@@ -67,7 +67,7 @@ final class ReindexPeer {
 
     private Copy copy(int rate, int slices, int batch, int mostDocuments) {
         Map<String, Object> request = Map.of(
-                "source", Map.of("index", Documents.INDEX, "size", batch),
+                "source", Map.of("index", ExpectedDocuments.INDEX, "size", batch),
                 "dest", Map.of("index", ScratchIndex.NAME),
                 "max_docs", mostDocuments);
         String step = "peer " + ++copies;

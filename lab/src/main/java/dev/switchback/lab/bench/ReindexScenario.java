@@ -1,6 +1,6 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
@@ -79,7 +79,7 @@ final class ReindexScenario implements Callable<Integer> {
             Bench.progress("  the first index serves after %.2f s"
                     .formatted(Reindex.buildFirstIndex(rig, "--off").seconds()));
             bytes.add(server.web()
-                    .call("GET", "/" + Documents.INDEX + "/_stats/store", "")
+                    .call("GET", "/" + ExpectedDocuments.INDEX + "/_stats/store", "")
                     .at("/_all/primaries/store/size_in_bytes")
                     .asDouble());
             try (Reindex job = acknowledge == Acknowledge.QUEUED
@@ -123,8 +123,9 @@ final class ReindexScenario implements Callable<Integer> {
                 return;
             }
             // Unlike verify, it always reads everything.
-            double seconds =
-                    job.operator().run("repair", Documents.INDEX, "--wait").seconds();
+            double seconds = job.operator()
+                    .run("repair", ExpectedDocuments.INDEX, "--wait")
+                    .seconds();
             Bench.progress("  compared again after %.2f s, with no load".formatted(seconds));
             comparedPerSecond.add(setup.records / seconds);
         });
@@ -147,8 +148,8 @@ final class ReindexScenario implements Callable<Integer> {
         return verified;
     }
 
-    private Report report() {
-        Report report = race.report(setup, "reindex")
+    private BenchReport report() {
+        BenchReport report = race.report(setup, "reindex")
                 .put("searches_per_second", searchesPerSecond)
                 .put("acknowledge", acknowledge.name().toLowerCase(Locale.ROOT))
                 .race(ours, "", List.of(), limits);
@@ -158,7 +159,7 @@ final class ReindexScenario implements Callable<Integer> {
         }
         if (!ours.isEmpty() && !race.endsAtVerified()) {
             report.put("rows", setup.records)
-                    .put("bytes", Math.round(Report.median(bytes, Double::doubleValue)))
+                    .put("bytes", Math.round(BenchReport.median(bytes, Double::doubleValue)))
                     .gain("compared_documents_per_second", comparedPerSecond, Double::doubleValue)
                     .cost("seconds_to_recheck", rechecks, Double::doubleValue)
                     .cost(
@@ -196,7 +197,7 @@ final class ReindexScenario implements Callable<Integer> {
         return searches.stream().mapToDouble(figure).max().orElseThrow();
     }
 
-    private void reportPeer(Report report) {
+    private void reportPeer(BenchReport report) {
         boolean matched = throttled.size() == unthrottled.size();
         List<ReindexPeer.Copy> peers = matched ? throttled : unthrottled;
         report.put(
@@ -213,9 +214,11 @@ final class ReindexScenario implements Callable<Integer> {
                         unthrottled,
                         copy -> copy.live().writeP99());
         if (!ours.isEmpty()) {
-            double seconds = Report.median(ours, JobRun::seconds);
-            report.put("speedup_over_peer", Report.median(peers, this::secondsForAll) / seconds)
-                    .put("speedup_over_unthrottled_peer", Report.median(unthrottled, this::secondsForAll) / seconds);
+            double seconds = BenchReport.median(ours, JobRun::seconds);
+            report.put("speedup_over_peer", BenchReport.median(peers, this::secondsForAll) / seconds)
+                    .put(
+                            "speedup_over_unthrottled_peer",
+                            BenchReport.median(unthrottled, this::secondsForAll) / seconds);
         }
     }
 

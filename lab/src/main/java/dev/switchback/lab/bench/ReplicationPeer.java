@@ -1,8 +1,8 @@
 package dev.switchback.lab.bench;
 
 import dev.switchback.fleet.Fleet;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Waiting;
 import java.sql.Connection;
@@ -31,10 +31,10 @@ final class ReplicationPeer {
     }
 
     private final TableCopy copy;
-    private final Shards source;
-    private final Shards target;
+    private final DirectShards source;
+    private final DirectShards target;
 
-    private ReplicationPeer(TableCopy copy, Shards source, Shards target) {
+    private ReplicationPeer(TableCopy copy, DirectShards source, DirectShards target) {
         this.copy = copy;
         this.source = source;
         this.target = target;
@@ -43,14 +43,14 @@ final class ReplicationPeer {
     /** Changes the settings of both servers, and restarts them. */
     static ReplicationPeer prepare(Rig rig, TableCopy copy, String store) {
         Map<String, List<String>> urls = Fleet.superuserUrls(rig.fleetFolder());
-        Function<String, Shards> superuser = name -> new Shards(Objects.requireNonNull(urls.get(name)));
-        for (String name : List.of(Shards.MAIN, store)) {
+        Function<String, DirectShards> superuser = name -> new DirectShards(Objects.requireNonNull(urls.get(name)));
+        for (String name : List.of(DirectShards.MAIN, store)) {
             Resources.sql("replication-settings").lines().forEach(superuser.apply(name)::execute);
             rig.signal(name + "-0", "INT");
             rig.awaitEnd(name + "-0");
         }
         rig.restartWhatIsDown();
-        return new ReplicationPeer(copy, superuser.apply(Shards.MAIN), superuser.apply(store));
+        return new ReplicationPeer(copy, superuser.apply(DirectShards.MAIN), superuser.apply(store));
     }
 
     /** Gives the number of rows that the compare found to differ. */
@@ -82,7 +82,7 @@ final class ReplicationPeer {
             KeyRange range = KeyRange.share(copy.employees(), stream, streams);
             source.execute(
                     "CREATE PUBLICATION part_%d FOR TABLE employees WHERE (%s)".formatted(stream, range.condition()));
-            return Shards.execute(connection, subscription("part_" + stream, ""));
+            return DirectShards.execute(connection, subscription("part_" + stream, ""));
         });
         awaitZero(target, "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')");
         copy.buildIndexes(false);
@@ -117,8 +117,8 @@ final class ReplicationPeer {
         return source
                 .inParallel(streams, (from, shard, stream) -> {
                     try (Connection to = target.connect(0)) {
-                        Shards.execute(from, "SET enable_sort = off; SET jit = off");
-                        Shards.execute(to, "SET enable_sort = off; SET jit = off");
+                        DirectShards.execute(from, "SET enable_sort = off; SET jit = off");
+                        DirectShards.execute(to, "SET enable_sort = off; SET jit = off");
                         KeyRange range = KeyRange.share(copy.employees(), stream, streams);
                         return stillDiffering(from, to, OrderedCompare.differences(from, to, range));
                     }
@@ -142,11 +142,11 @@ final class ReplicationPeer {
         return left.size();
     }
 
-    private static void awaitZero(Shards server, String query) {
+    private static void awaitZero(DirectShards server, String query) {
         try (Connection connection = server.connect(0)) {
             Waiting.until("replication has caught up", PATIENCE, () -> {
                 try {
-                    return Shards.number(connection, query) == 0;
+                    return DirectShards.number(connection, query) == 0;
                 } catch (SQLException e) {
                     throw new IllegalStateException(query + " failed", e);
                 }

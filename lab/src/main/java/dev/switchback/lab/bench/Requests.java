@@ -3,12 +3,12 @@ package dev.switchback.lab.bench;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.lab.load.SearchLoad;
-import dev.switchback.lab.load.Tokens;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,10 +36,11 @@ final class Requests implements AutoCloseable {
     Requests(Rig rig, Stopwatch watch) {
         this.rig = rig;
         this.watch = watch;
-        String token = Tokens.of(rig.fleet());
+        String token = FleetToken.of(rig.fleet());
         router = new Web(rig.fleet().routers().getFirst(), token);
         plain = rig.shards().pool(0, 1);
-        Shards port = Shards.onPort(rig.fleet(), "employees", rig.shards().count());
+        DirectShards port =
+                DirectShards.onPort(rig.fleet(), "employees", rig.shards().count());
         pools = IntStream.range(0, port.count())
                 .mapToObj(part -> port.pool(part, 1))
                 .toList();
@@ -48,7 +49,7 @@ final class Requests implements AutoCloseable {
                 .token(token)
                 .build();
         wrapper = SwitchbackDataSource.builder(client, "employees")
-                .store(Shards.MAIN, pools)
+                .store(DirectShards.MAIN, pools)
                 .build();
     }
 
@@ -114,7 +115,7 @@ final class Requests implements AutoCloseable {
     /** The first shard's first rows. */
     private boolean rename(Connection borrowed, int rows) throws SQLException {
         try (borrowed) {
-            return Shards.execute(
+            return DirectShards.execute(
                     borrowed,
                     "UPDATE employees SET name = 'n%d' WHERE id <= %d".formatted(++stamp, rows * pools.size()));
         }

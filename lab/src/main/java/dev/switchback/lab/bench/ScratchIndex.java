@@ -1,6 +1,6 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.job.Reindex;
@@ -15,7 +15,7 @@ record ScratchIndex(Web server) implements AutoCloseable {
     static ScratchIndex create(SearchServer server) {
         Object yaml =
                 new org.snakeyaml.engine.v2.api.Load(LoadSettings.builder().build()).loadFromString(Reindex.PLAN);
-        JsonNode plan = Documents.JSON.valueToTree(yaml).path("index");
+        JsonNode plan = ExpectedDocuments.JSON.valueToTree(yaml).path("index");
         ObjectNode index = plan.asObject().retain("settings", "mappings");
         index.withObjectProperty("settings").put("refresh_interval", "-1").put("translog.flush_threshold_size", "2gb");
         server.web().call("PUT", "/" + NAME, index.toString());

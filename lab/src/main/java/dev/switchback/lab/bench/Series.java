@@ -12,9 +12,9 @@ final class Series {
     private Series() {}
 
     /** {@code play} takes a warm job to its last cutover. The report gains the rate and the nodes' memory. */
-    static List<JobRun> run(Setup setup, Climb climb, Report report, BiFunction<Rig, Job, Steps.Verified> play) {
+    static List<JobRun> run(Setup setup, Climb climb, BenchReport report, BiFunction<Rig, Job, Steps.Verified> play) {
         List<JobRun> runs = new ArrayList<>();
-        Memory memory = new Memory();
+        PeakMemory memory = new PeakMemory();
         for (int run = 0; run < setup.runs; run++) {
             try (Rig rig = setup.rig(run);
                     Job job = Job.adopt(rig)) {

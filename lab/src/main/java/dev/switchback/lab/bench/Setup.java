@@ -134,8 +134,8 @@ final class Setup {
         Waiting.sleep(warmUp.dividedBy(2));
     }
 
-    Report report(String scenario) {
-        return new Report()
+    BenchReport report(String scenario) {
+        return new BenchReport()
                 .put("scenario", scenario)
                 .put("seed", seed)
                 .put("runs", runs)

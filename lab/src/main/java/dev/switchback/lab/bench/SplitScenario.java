@@ -1,7 +1,7 @@
 package dev.switchback.lab.bench;
 
 import dev.switchback.lab.bench.TriggerPeer.Tuning;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.job.SqlJob;
@@ -51,7 +51,7 @@ final class SplitScenario implements Callable<Integer> {
         SQL
     }
 
-    private final Memory memory = new Memory();
+    private final PeakMemory memory = new PeakMemory();
 
     @Override
     public Integer call() {
@@ -75,10 +75,10 @@ final class SplitScenario implements Callable<Integer> {
                 }
             }
         });
-        Report report = memory.addTo(race.report(setup, "split")).put("load", load);
+        BenchReport report = memory.addTo(race.report(setup, "split")).put("load", load);
         if (!volumes.isEmpty()) {
-            report.put("rows", Math.round(Report.median(volumes, Volume::rows)))
-                    .put("bytes", Math.round(Report.median(volumes, Volume::bytes)));
+            report.put("rows", Math.round(BenchReport.median(volumes, Volume::rows)))
+                    .put("bytes", Math.round(BenchReport.median(volumes, Volume::bytes)));
         }
         if (rung > 0) {
             report.put("peer_tuning", tuning());
@@ -105,7 +105,7 @@ final class SplitScenario implements Callable<Integer> {
         while (true) {
             try (Rig rig = setup.rig(run);
                     Steps job = load == Interface.SQL ? SqlJob.unadopted(rig) : Job.adopt(rig)) {
-                Shards shards = rig.shards();
+                DirectShards shards = rig.shards();
                 PeerRun result =
                         PeerRun.of(setup, job, () -> TriggerPeer.migrate(shards, rig.employees(), tuning()), () -> {});
                 // Only the first run searches, so that all runs are of one tuning and a later miss is reported.

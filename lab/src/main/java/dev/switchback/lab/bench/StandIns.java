@@ -3,9 +3,9 @@ package dev.switchback.lab.bench;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Checker;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.job.Job;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -80,7 +80,7 @@ final class StandIns implements AutoCloseable {
 
     StandIns(FleetInfo fleet, int shards) throws IOException {
         this.controllers = fleet.controllers().stream().map(URI::create).toList();
-        this.token = Tokens.of(fleet);
+        this.token = FleetToken.of(fleet);
         this.shards = shards;
         inspections = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         answer(Inspection.OfDataset.PATH, new Checker(_ -> 0, 0, shards).slicing());
@@ -115,7 +115,7 @@ final class StandIns implements AutoCloseable {
     void addAgent(int number, int of) {
         String name = "agent-" + number;
         List<String> near = IntStream.iterate(number, shard -> shard < shards, shard -> shard + of)
-                .mapToObj(shard -> Shards.MAIN + "-" + shard)
+                .mapToObj(shard -> DirectShards.MAIN + "-" + shard)
                 .toList();
         AtomicReference<Orders> held = new AtomicReference<>(new Orders(0, List.of(), List.of()));
         List<Semaphore> news = controllers.stream().map(_ -> new Semaphore(0)).toList();

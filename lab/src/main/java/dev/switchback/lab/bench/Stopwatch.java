@@ -28,10 +28,10 @@ final class Stopwatch {
         while (times.size() < REPEATS) {
             times.add(millisOf(work));
         }
-        note(name, Report.median(times, Double::doubleValue));
+        note(name, BenchReport.median(times, Double::doubleValue));
     }
 
-    Report addTo(Report report) {
+    BenchReport addTo(BenchReport report) {
         millis.forEach((name, runs) -> report.cost(name + "_ms", runs, Double::doubleValue));
         return report;
     }

@@ -1,8 +1,8 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,7 +14,7 @@ import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 
 /** Copies the flat table from one server to another by binary {@code COPY}, a stream for each core. */
-record TableCopy(Shards from, Shards to, Employees employees) {
+record TableCopy(DirectShards from, DirectShards to, Employees employees) {
     private static final int BUFFER_BYTES = 1 << 17;
 
     /** The least time that the move could take: no load and no compare. It tries both places for the primary key. */
@@ -32,7 +32,7 @@ record TableCopy(Shards from, Shards to, Employees employees) {
         int streams = from.streamsForAllCores();
         from.inParallel(streams, (source, shard, stream) -> {
             if (snapshot != null) {
-                Shards.execute(
+                DirectShards.execute(
                         source, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + snapshot + "'");
             }
             try (Connection target = to.connect(0)) {
@@ -61,7 +61,7 @@ record TableCopy(Shards from, Shards to, Employees employees) {
         String settings = Resources.sql("limit-settings").formatted(to.streamsForAllCores());
         to.inParallel(
                 indexes.size(),
-                (connection, shard, index) -> Shards.execute(connection, settings + indexes.get(index)));
+                (connection, shard, index) -> DirectShards.execute(connection, settings + indexes.get(index)));
         if (keyToo) {
             to.execute("ALTER TABLE employees ADD PRIMARY KEY USING INDEX employees_pkey");
         }

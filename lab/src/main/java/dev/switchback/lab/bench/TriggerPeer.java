@@ -1,8 +1,8 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.load.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,18 +32,18 @@ final class TriggerPeer {
     private TriggerPeer() {}
 
     /** Gives the number of records that the compare found to differ. */
-    static long migrate(Shards shards, Employees employees, Tuning tuning) {
+    static long migrate(DirectShards shards, Employees employees, Tuning tuning) {
         String batch = Resources.sql("peer-batch");
         shards.inParallel(1, (connection, shard, stream) -> {
-            Shards.execute(connection, Resources.sql("peer-expand"));
-            long lastId = Shards.number(connection, "SELECT max(id) FROM employees");
+            DirectShards.execute(connection, Resources.sql("peer-expand"));
+            long lastId = DirectShards.number(connection, "SELECT max(id) FROM employees");
             for (long after = 0; after < lastId; ) {
                 long next = copyBatch(connection, batch, after, tuning.batchRows());
                 after = next == 0 ? lastId : next;
                 Waiting.sleep(Duration.ofMillis(tuning.pauseMillis()));
             }
-            Shards.execute(connection, Resources.sql("peer-foreign-key"));
-            return Shards.execute(
+            DirectShards.execute(connection, Resources.sql("peer-foreign-key"));
+            return DirectShards.execute(
                     connection, "ALTER TABLE pay_periods VALIDATE CONSTRAINT pay_periods_employee_id_fkey");
         });
         // Half of the cores compare, which leaves the other half to the load.
@@ -51,8 +51,8 @@ final class TriggerPeer {
         return shards
                 .inParallel(streams, (connection, shard, stream) -> {
                     KeyRange range = KeyRange.share(employees, stream, streams);
-                    Shards.execute(connection, "SET jit = off");
-                    return Shards.number(connection, Resources.sql("peer-compare"), range.after(), range.last());
+                    DirectShards.execute(connection, "SET jit = off");
+                    return DirectShards.number(connection, Resources.sql("peer-compare"), range.after(), range.last());
                 })
                 .stream()
                 .mapToLong(Long::longValue)
@@ -62,7 +62,7 @@ final class TriggerPeer {
     private static long copyBatch(Connection connection, String batch, long after, int rows) throws SQLException {
         while (true) {
             try {
-                return Shards.number(connection, batch, after, rows);
+                return DirectShards.number(connection, batch, after, rows);
             } catch (SQLException e) {
                 if (!DEADLOCK.equals(e.getSQLState())) {
                     throw e;

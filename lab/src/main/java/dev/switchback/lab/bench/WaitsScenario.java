@@ -28,7 +28,7 @@ final class WaitsScenario implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Memory memory = new Memory();
+        PeakMemory memory = new PeakMemory();
         for (int run = 0; run < setup.runs; run++) {
             try (Rig rig = Rig.withoutFleet(new Employees(setup.records, setup.seed + run), setup.keep)) {
                 FleetSpec spec = new FleetSpec(setup.shards, setup.routers, setup.agents, Map.of(), true);

@@ -19,7 +19,7 @@ final class WideScenario implements Callable<Integer> {
     @Override
     public Integer call() {
         List<Confirmation> confirmations = new ArrayList<>();
-        Report report = setup.report("wide");
+        BenchReport report = setup.report("wide");
         List<JobRun> runs = Series.run(setup, climb, report, (rig, job) -> {
             Steps.Verified verified = job.start(List.of(), new Commentary());
             Usage usage = new Usage(rig.fleet().processes());

@@ -68,7 +68,7 @@ final class WindowScenario implements Callable<Integer> {
 
             int violations = Setup.show(plain.check(Layouts.OLD), plain.load())
                     + Setup.show(window.check(Layouts.BOTH), window.load());
-            Report report = setup.report("window")
+            BenchReport report = setup.report("window")
                     .put("rows", volume.rows())
                     .put("bytes", volume.bytes())
                     .put("seconds_to_verified", violations == 0 ? verified.seconds() : Double.NaN)
@@ -102,14 +102,16 @@ final class WindowScenario implements Callable<Integer> {
         return figures;
     }
 
-    private Report compare(Report report, List<Run> plain, List<Run> window) {
+    private BenchReport compare(BenchReport report, List<Run> plain, List<Run> window) {
         ToDoubleFunction<Run> p99 = run -> run.atEqualRate().writeP99();
         return report.gain("writes_per_second", window, Run::highestRate)
                 .gain("no_migration_writes_per_second", plain, Run::highestRate)
-                .put("rate_ratio", Report.median(window, Run::highestRate) / Report.median(plain, Run::highestRate))
+                .put(
+                        "rate_ratio",
+                        BenchReport.median(window, Run::highestRate) / BenchReport.median(plain, Run::highestRate))
                 .put("equal_writes_per_second", setup.rate)
                 .latencies(window, Run::atEqualRate)
                 .cost("no_migration_write_p99_ms", plain, p99)
-                .put("p99_ratio", Report.median(window, p99) / Report.median(plain, p99));
+                .put("p99_ratio", BenchReport.median(window, p99) / BenchReport.median(plain, p99));
     }
 }

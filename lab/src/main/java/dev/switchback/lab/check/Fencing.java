@@ -2,7 +2,7 @@ package dev.switchback.lab.check;
 
 import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,7 +23,7 @@ final class Fencing {
         for (Exchange exchange : served) {
             // A write's version says what the store did, whatever the router put in the header.
             long epoch = exchange.isWrite()
-                    ? Math.min(exchange.epoch(), Versions.epoch(exchange.version()))
+                    ? Math.min(exchange.epoch(), PackedVersions.epoch(exchange.version()))
                     : exchange.epoch();
             Exchange peer = Objects.requireNonNull(firstDoneAt.get((long) exchange.epoch()));
             if (exchange.epoch() == 0 || exchange.layout() == null) {

@@ -12,7 +12,7 @@ sealed interface Glimpse {
 
     long to();
 
-    boolean fits(State state);
+    boolean fits(SeenVersion state);
 
     /** A 404 or a 412. */
     record Declined(Exchange exchange) implements Glimpse {
@@ -27,7 +27,7 @@ sealed interface Glimpse {
         }
 
         @Override
-        public boolean fits(State state) {
+        public boolean fits(SeenVersion state) {
             return switch (effect()) {
                 case REMOVED -> !state.exists();
                 case CREATED -> state.exists();
@@ -49,12 +49,12 @@ sealed interface Glimpse {
     /** The record as SQL found it in the tables. */
     record Stored(String step, long from, long to, long content) implements Glimpse {
         @Override
-        public boolean fits(State state) {
+        public boolean fits(SeenVersion state) {
             return state.content == content;
         }
 
         /** Whether it can have come from the state by some of these writes. */
-        boolean follows(State before, List<Exchange> writes) {
+        boolean follows(SeenVersion before, List<Exchange> writes) {
             List<Part> changed = Stream.of(Part.values())
                     .filter(part -> part.of(content) != part.of(before.content))
                     .toList();
@@ -65,7 +65,7 @@ sealed interface Glimpse {
                             .anyMatch(write -> changed.contains(Part.NAME) || Part.NAME.of(write.written()) == 0));
         }
 
-        Violation cannotFollow(int key, State known) {
+        Violation cannotFollow(int key, SeenVersion known) {
             String held = content == Content.ABSENT ? "nothing" : "other content";
             return Violation.ofKey(
                     Violation.Promise.P1, key, "at '%s' the tables held %s, after %s".formatted(step, held, known));

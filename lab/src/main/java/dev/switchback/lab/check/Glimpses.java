@@ -22,7 +22,8 @@ final class Glimpses {
 
     private Glimpses() {}
 
-    static void place(int key, List<State> states, List<Glimpse> glimpses, Doubts doubts, List<Violation> violations) {
+    static void place(
+            int key, List<SeenVersion> states, List<Glimpse> glimpses, Doubts doubts, List<Violation> violations) {
         glimpses.sort(Comparator.comparingLong(Glimpse::to).reversed());
         Queue<Placed> placed =
                 new PriorityQueue<>(Comparator.comparingLong(Placed::from).reversed());
@@ -45,7 +46,7 @@ final class Glimpses {
                 placed.add(new Placed(glimpse.from(), doubts.anySentBy(glimpse.to()) ? newest : index));
                 continue;
             }
-            State known = states.get(index);
+            SeenVersion known = states.get(index);
             Supplier<Violation> violation = () -> violation(key, glimpse, known);
             switch (glimpse) {
                 case Glimpse.Declined declined ->
@@ -63,11 +64,11 @@ final class Glimpses {
         }
     }
 
-    private static boolean unseenWritesExplain(Glimpse.Stored stored, State before, int gap, Doubts doubts) {
+    private static boolean unseenWritesExplain(Glimpse.Stored stored, SeenVersion before, int gap, Doubts doubts) {
         return stored.follows(before, doubts.mayHaveHeld(gap, stored.to()).toList());
     }
 
-    private static Violation violation(int key, Glimpse glimpse, State known) {
+    private static Violation violation(int key, Glimpse glimpse, SeenVersion known) {
         return switch (glimpse) {
             case Glimpse.Stored stored -> stored.cannotFollow(key, known);
             case Glimpse.Declined declined -> {

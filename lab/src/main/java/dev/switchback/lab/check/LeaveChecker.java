@@ -6,8 +6,8 @@ import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.LeaveCall;
 import dev.switchback.lab.history.LeaveReading;
 import dev.switchback.lab.history.LeaveRow;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ public final class LeaveChecker {
 
     private void add(Exchange call, int ticket, int status, @Nullable LeaveRow row) {
         boolean withdrawn = call.kind() == Kind.DELETE;
-        long version = row == null ? Versions.NONE : version(row) + (withdrawn ? 1 : 0);
+        long version = row == null ? PackedVersions.NONE : version(row) + (withdrawn ? 1 : 0);
         long seen = row == null || withdrawn ? Content.ABSENT : row.content();
         Objects.requireNonNull(byTicket.get(ticket))
                 .add(new Exchange(
@@ -98,7 +98,7 @@ public final class LeaveChecker {
                         null));
     }
 
-    /** A register starts at {@link Versions#FIRST}, which is revision 1 of a seeded request and the absence of a new one. */
+    /** A register starts at {@link PackedVersions#FIRST}, which is revision 1 of a seeded request and the absence of a new one. */
     private long version(LeaveRow row) {
         return row.revision() - (seeded.containsKey(row.ticket()) ? 1L : 0L);
     }

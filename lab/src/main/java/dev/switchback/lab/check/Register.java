@@ -5,8 +5,8 @@ import dev.switchback.lab.check.Doubts.Need;
 import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -37,9 +37,9 @@ final class Register {
     }
 
     private List<Violation> check(long firstContent, List<Snapshot> snapshots) {
-        List<State> states = statesSeen(firstContent);
+        List<SeenVersion> states = statesSeen(firstContent);
         for (int i = states.size() - 1; i > 0; i--) {
-            State state = states.get(i);
+            SeenVersion state = states.get(i);
             state.cameBeforeEndOf(state.writer);
             state.readers.forEach(state::cameBeforeEndOf);
             state.cameBeforeEndOf(i + 1 < states.size() ? states.get(i + 1).precedes : null);
@@ -68,25 +68,26 @@ final class Register {
         return violations;
     }
 
-    private List<State> statesSeen(long firstContent) {
-        NavigableMap<Long, State> states = new TreeMap<>();
+    private List<SeenVersion> statesSeen(long firstContent) {
+        NavigableMap<Long, SeenVersion> states = new TreeMap<>();
         long first = exchanges.stream()
                 .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
-                .filter(Versions::isUnwritten)
+                .filter(PackedVersions::isUnwritten)
                 .min()
-                .orElse(Versions.FIRST);
-        states.put(first, new State(first, firstContent));
+                .orElse(PackedVersions.FIRST);
+        states.put(first, new SeenVersion(first, firstContent));
         List<Exchange> writesFirst = exchanges.stream()
                 .filter(Exchange::succeeded)
                 .sorted(Comparator.comparing(exchange -> !exchange.isWrite()))
                 .toList();
         for (Exchange exchange : writesFirst) {
-            if (exchange.version() == Versions.NONE) {
+            if (exchange.version() == PackedVersions.NONE) {
                 report(Promise.P1, exchange + " has no version");
                 continue;
             }
             boolean known = states.containsKey(exchange.version());
-            State state = states.computeIfAbsent(exchange.version(), version -> new State(version, exchange.seen()));
+            SeenVersion state =
+                    states.computeIfAbsent(exchange.version(), version -> new SeenVersion(version, exchange.seen()));
             if (exchange.isWrite() && known) {
                 report(Promise.P1, exchange + " has the same version as " + state);
             } else if (exchange.isWrite()) {
@@ -100,7 +101,7 @@ final class Register {
         return List.copyOf(states.values());
     }
 
-    private void checkStep(State before, State state, int index) {
+    private void checkStep(SeenVersion before, SeenVersion state, int index) {
         List<Exchange> writes = surfacedWrites(before, state, index);
         writes.stream()
                 .filter(write -> write.condition() == Exchange.IF_ABSENT && before.exists())
@@ -113,7 +114,8 @@ final class Register {
             report(Promise.P1, state + " has a new version that no write made");
         }
         for (Exchange write : writes) {
-            if (write.condition() >= Versions.FIRST && (write.condition() != before.version || !before.exists())) {
+            if (write.condition() >= PackedVersions.FIRST
+                    && (write.condition() != before.version || !before.exists())) {
                 report(Promise.P1, write + " took effect after " + before);
             }
             state.cameAfterStartOf(write);
@@ -124,7 +126,7 @@ final class Register {
     }
 
     /** Accounts for each part of the content, and gives the writes in doubt that show in it for the first time. */
-    private List<Exchange> surfacedWrites(State before, State state, int index) {
+    private List<Exchange> surfacedWrites(SeenVersion before, SeenVersion state, int index) {
         Set<Exchange> surfaced = new LinkedHashSet<>();
         List<Part> unchanged = new ArrayList<>();
         for (Part part : state.exists() ? List.of(Part.values()) : List.<Part>of()) {
@@ -161,7 +163,7 @@ final class Register {
                 .orElse("that no write sent");
     }
 
-    private void checkExistence(State before, Exchange write, int gap) {
+    private void checkExistence(SeenVersion before, Exchange write, int gap) {
         boolean created = write.status() == 201;
         if (write.condition() == Exchange.IF_ABSENT && !created) {
             report(Promise.P1, write + " replaced a record");
@@ -170,12 +172,12 @@ final class Register {
         }
     }
 
-    private void needUnseen(Effect effect, State before, Exchange write, int gap, long by) {
+    private void needUnseen(Effect effect, SeenVersion before, Exchange write, int gap, long by) {
         doubts.need(new Need(
                 effect, gap, gap, by, () -> Violation.ofKey(Promise.P1, key, write + " cannot follow " + before)));
     }
 
-    private void checkRealTime(State before, State state) {
+    private void checkRealTime(SeenVersion before, SeenVersion state) {
         Exchange later = state.follows;
         Exchange earlier = state.precedes;
         if (later == null || earlier == null || later.sent() <= earlier.done()) {

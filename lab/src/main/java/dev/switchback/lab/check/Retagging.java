@@ -1,7 +1,7 @@
 package dev.switchback.lab.check;
 
 import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,9 +61,9 @@ public record Retagging(long epoch, long since) {
         for (List<Exchange> ofKey : byKey(exchanges)) {
             Map<Long, Long> firstTags = firstTags(ofKey);
             ofKey.stream()
-                    .filter(exchange -> !exchange.isWrite() && exchange.version() >= Versions.FIRST)
+                    .filter(exchange -> !exchange.isWrite() && exchange.version() >= PackedVersions.FIRST)
                     .filter(read -> firstTags.getOrDefault(read.version(), read.version()) < read.version())
-                    .forEach(read -> shown.merge(Versions.epoch(read.version()), read.done(), Math::min));
+                    .forEach(read -> shown.merge(PackedVersions.epoch(read.version()), read.done(), Math::min));
         }
         return shown;
     }
@@ -83,14 +83,14 @@ public record Retagging(long epoch, long since) {
                 .forEach(write -> written.put(write.version(), write.kind()));
         long[] versions = ofKey.stream()
                 .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
-                .filter(version -> version >= Versions.FIRST)
+                .filter(version -> version >= PackedVersions.FIRST)
                 .distinct()
                 .sorted()
                 .toArray();
         Map<Long, Long> first = new HashMap<>();
         for (int i = 1; i < versions.length; i++) {
             long earlier = versions[i - 1];
-            if (Versions.counter(earlier) == Versions.counter(versions[i])
+            if (PackedVersions.counter(earlier) == PackedVersions.counter(versions[i])
                     && !written.containsKey(versions[i])
                     && written.get(earlier) != Kind.DELETE) {
                 first.put(versions[i], first.getOrDefault(earlier, earlier));
@@ -101,15 +101,15 @@ public record Retagging(long epoch, long since) {
 
     private boolean outdated(Exchange exchange) {
         return exchange.status() == 412
-                && exchange.condition() >= Versions.FIRST
-                && Versions.epoch(exchange.condition()) < epoch
+                && exchange.condition() >= PackedVersions.FIRST
+                && PackedVersions.epoch(exchange.condition()) < epoch
                 && exchange.done() - since >= 0;
     }
 
     private static List<Exchange> withFirstTags(List<Retagging> retaggings, List<Exchange> ofKey) {
         Map<Long, Long> firstTags = firstTags(ofKey);
-        LongUnaryOperator first = version -> version >= Versions.FIRST
-                        && retaggings.stream().anyMatch(retagging -> retagging.epoch == Versions.epoch(version))
+        LongUnaryOperator first = version -> version >= PackedVersions.FIRST
+                        && retaggings.stream().anyMatch(retagging -> retagging.epoch == PackedVersions.epoch(version))
                 ? firstTags.getOrDefault(version, version)
                 : version;
         return ofKey.stream().map(exchange -> exchange.withVersions(first)).toList();

@@ -4,8 +4,8 @@ import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,16 +31,17 @@ final class Sightings {
     private record Doubt(Exchange write, long shownAt) {}
 
     private final int key;
-    private final NavigableMap<Long, State> states = new TreeMap<>();
+    private final NavigableMap<Long, SeenVersion> states = new TreeMap<>();
     private final List<Exchange> acknowledged;
     private final List<Doubt> inDoubt;
 
     Sightings(int key, long firstContent, List<Exchange> exchanges) {
         this.key = key;
         acknowledged = exchanges.stream().filter(Exchange::acknowledgedWrite).toList();
-        states.put(Versions.FIRST, new State(Versions.FIRST, firstContent));
+        states.put(PackedVersions.FIRST, new SeenVersion(PackedVersions.FIRST, firstContent));
         exchanges.stream().filter(Exchange::succeeded).forEach(exchange -> {
-            State state = states.computeIfAbsent(exchange.version(), version -> new State(version, exchange.seen()));
+            SeenVersion state =
+                    states.computeIfAbsent(exchange.version(), version -> new SeenVersion(version, exchange.seen()));
             if (exchange.isWrite()) {
                 state.cameAfterStartOf(exchange);
             }
@@ -63,7 +64,7 @@ final class Sightings {
                 floor = floor == null || next.version() > floor.version() ? next : floor;
             }
             Optional<Long> shown =
-                    oldestFit(floor == null ? Versions.FIRST : floor.version(), look.seen(), look.done());
+                    oldestFit(floor == null ? PackedVersions.FIRST : floor.version(), look.seen(), look.done());
             if (shown.isPresent()) {
                 coming.add(new Floor(look.done(), shown.get(), look));
             } else {
@@ -77,7 +78,10 @@ final class Sightings {
                         Promise.P1,
                         key,
                         "%s holds %s, and not version %s"
-                                .formatted(index.step(), text(content), Versions.text(acknowledgedBy(index.from())))));
+                                .formatted(
+                                        index.step(),
+                                        text(content),
+                                        PackedVersions.text(acknowledgedBy(index.from())))));
             }
         }
         return violations;
@@ -88,12 +92,12 @@ final class Sightings {
                 .filter(write -> write.done() < time)
                 .mapToLong(Exchange::version)
                 .max()
-                .orElse(Versions.FIRST);
+                .orElse(PackedVersions.FIRST);
     }
 
     /** The oldest version from {@code least} up that has the content, or that writes in doubt can turn into it. */
     private Optional<Long> oldestFit(long least, long content, long by) {
-        for (State state : states.tailMap(least, true).values()) {
+        for (SeenVersion state : states.tailMap(least, true).values()) {
             if (state.earliest() > by) {
                 break;
             }
@@ -104,7 +108,7 @@ final class Sightings {
         return Optional.empty();
     }
 
-    private boolean unseenWritesExplain(State before, long content, long by) {
+    private boolean unseenWritesExplain(SeenVersion before, long content, long by) {
         List<Exchange> pending = inDoubt.stream()
                 .filter(doubt -> doubt.write().sent() <= by && doubt.shownAt() > before.version)
                 .map(Doubt::write)
@@ -127,7 +131,8 @@ final class Sightings {
 
     private Violation violation(Exchange look, @Nullable Floor floor) {
         String found = "the search " + look + " showed " + text(look.seen());
-        if (floor == null || oldestFit(Versions.FIRST, look.seen(), look.done()).isEmpty()) {
+        if (floor == null
+                || oldestFit(PackedVersions.FIRST, look.seen(), look.done()).isEmpty()) {
             return Violation.ofKey(Promise.P1, key, found + ", which no write had made by then");
         }
         boolean missesWrite =
@@ -136,7 +141,7 @@ final class Sightings {
                 missesWrite ? Promise.P2 : Promise.P3,
                 key,
                 "%s, yet began after %s had version %s"
-                        .formatted(found, floor.cause(), Versions.text(floor.version())));
+                        .formatted(found, floor.cause(), PackedVersions.text(floor.version())));
     }
 
     private String text(long content) {
@@ -145,7 +150,7 @@ final class Sightings {
                 : states.values().stream()
                         .filter(state -> state.content == content)
                         .findFirst()
-                        .map(state -> "version " + Versions.text(state.version))
+                        .map(state -> "version " + PackedVersions.text(state.version))
                         .orElse("unknown content");
     }
 }

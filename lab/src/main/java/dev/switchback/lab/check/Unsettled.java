@@ -13,13 +13,13 @@ import java.util.Optional;
 final class Unsettled {
     private Unsettled() {}
 
-    static Optional<Violation> check(int key, Glimpse.Stored stored, List<State> states, Doubts doubts) {
+    static Optional<Violation> check(int key, Glimpse.Stored stored, List<SeenVersion> states, Doubts doubts) {
         int told = states.size() - 1;
         while (told > 0 && states.get(told).latest() >= stored.from()) {
             told--;
         }
         for (int index = told; index < states.size(); index++) {
-            State state = states.get(index);
+            SeenVersion state = states.get(index);
             if (state.writer != null && state.writer.sent() > stored.to()) {
                 break;
             }

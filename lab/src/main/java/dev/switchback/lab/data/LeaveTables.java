@@ -31,13 +31,13 @@ public final class LeaveTables {
     }
 
     /** Adds the table, the employees and their requests to shards that have the table of employees. Gives the rows. */
-    public static List<LeaveRow> load(Shards shards, int employees, int requests) {
+    public static List<LeaveRow> load(DirectShards shards, int employees, int requests) {
         shards.inParallel(1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
-            Shards.execute(
+            DirectShards.execute(
                     connection,
                     Resources.example("quillmark/leave-schema.sql").replace(":shard", Integer.toString(shard)));
-            Shards.execute(
+            DirectShards.execute(
                     connection,
                     Resources.sql("leave-employees")
                             .formatted(FIRST_EMPLOYEE, FIRST_EMPLOYEE + employees - 1, shards.count(), shard));
@@ -56,7 +56,7 @@ public final class LeaveTables {
                 insert.executeBatch();
             }
             connection.commit();
-            return Shards.execute(connection, "ANALYZE leave_requests; COMMIT");
+            return DirectShards.execute(connection, "ANALYZE leave_requests; COMMIT");
         });
         return rows(shards);
     }
@@ -64,20 +64,20 @@ public final class LeaveTables {
     /** One reading of each store that should hold every request. */
     public static List<LeaveReading> read(FleetInfo fleet, Layouts layouts, String step, boolean settled) {
         List<String> stores = switch (layouts) {
-            case OLD -> List.of(Shards.MAIN);
-            case BOTH -> List.of(Shards.MAIN, NEW_STORE);
+            case OLD -> List.of(DirectShards.MAIN);
+            case BOTH -> List.of(DirectShards.MAIN, NEW_STORE);
             case NEW -> List.of(NEW_STORE);
         };
         List<LeaveReading> readings = new ArrayList<>();
         for (String store : stores) {
             long from = System.nanoTime();
-            List<LeaveRow> rows = rows(Shards.of(fleet, store));
+            List<LeaveRow> rows = rows(DirectShards.of(fleet, store));
             readings.add(new LeaveReading(step + ", in " + store, settled, from, System.nanoTime(), rows));
         }
         return readings;
     }
 
-    private static List<LeaveRow> rows(Shards shards) {
+    private static List<LeaveRow> rows(DirectShards shards) {
         return shards
                 .inParallel(1, (connection, shard, stream) -> {
                     List<LeaveRow> rows = new ArrayList<>();

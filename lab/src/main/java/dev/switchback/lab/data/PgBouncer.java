@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A real PgBouncer in front of one database, which it calls {@code pooled}. */
-public record PgBouncer(Process process, Shards database) implements AutoCloseable {
+public record PgBouncer(Process process, DirectShards database) implements AutoCloseable {
     /** The mode is {@code session} or {@code transaction}. */
     public static PgBouncer start(String libpqUrl, String poolMode, Path folder) throws IOException {
         URI url = URI.create(libpqUrl);
@@ -50,7 +50,7 @@ public record PgBouncer(Process process, Shards database) implements AutoCloseab
                 .start();
         PgBouncer pooler = new PgBouncer(
                 process,
-                new Shards(List.of("postgresql://%s@127.0.0.1:%d/pooled".formatted(url.getRawUserInfo(), port))));
+                new DirectShards(List.of("postgresql://%s@127.0.0.1:%d/pooled".formatted(url.getRawUserInfo(), port))));
         try {
             Waiting.until("PgBouncer answers", Duration.ofMinutes(1), pooler::answers);
         } catch (RuntimeException failed) {

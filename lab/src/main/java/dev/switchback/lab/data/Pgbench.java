@@ -18,7 +18,7 @@ public record Pgbench(Process process) implements AutoCloseable {
     private static final Pattern FAILURE = Pattern.compile("error|failed transactions: [1-9]");
 
     /** The program that came with the server. */
-    public static String program(Shards asSuperuser) {
+    public static String program(DirectShards asSuperuser) {
         try (Connection connection = asSuperuser.connect(0);
                 Statement statement = connection.createStatement();
                 ResultSet row = statement.executeQuery("SELECT setting FROM pg_config WHERE name = 'BINDIR'")) {
@@ -29,7 +29,7 @@ public record Pgbench(Process process) implements AutoCloseable {
         }
     }
 
-    public static Pgbench start(String program, Shards database, String... options) {
+    public static Pgbench start(String program, DirectShards database, String... options) {
         try {
             return new Pgbench(new ProcessBuilder(Stream.of(List.of(program), List.of(options), database.urls())
                             .flatMap(List::stream)

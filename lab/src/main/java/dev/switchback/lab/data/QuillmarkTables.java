@@ -38,12 +38,12 @@ public final class QuillmarkTables {
     private QuillmarkTables() {}
 
     /** Creates the table on each shard and fills it. */
-    public static void load(Shards shards, Employees employees) {
-        load(shards, employees, Part.WHOLE);
+    public static void load(DirectShards shards, Employees employees) {
+        load(shards, employees, ShardSlice.WHOLE);
     }
 
-    public static void load(Shards shards, Employees employees, Part part) {
-        Shards own = new Shards(IntStream.range(0, shards.count())
+    public static void load(DirectShards shards, Employees employees, ShardSlice part) {
+        DirectShards own = new DirectShards(IntStream.range(0, shards.count())
                 .filter(part::has)
                 .mapToObj(shards.urls()::get)
                 .toList());
@@ -73,20 +73,20 @@ public final class QuillmarkTables {
     }
 
     /** One snapshot of each shard. It holds table locks while it reads, so expand and contract would wait for it. */
-    static List<Snapshot> read(Shards shards, String query, String step, boolean settled) {
-        return read(shards, Part.WHOLE, query, step, settled);
+    static List<Snapshot> read(DirectShards shards, String query, String step, boolean settled) {
+        return read(shards, ShardSlice.WHOLE, query, step, settled);
     }
 
-    static List<Snapshot> read(Shards shards, Part part, String query, String step, boolean settled) {
+    static List<Snapshot> read(DirectShards shards, ShardSlice part, String query, String step, boolean settled) {
         return shards.inParallel(part, 1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             // Before the snapshot, to which a table that is rewritten later would look empty.
             for (String table : TABLES.stream().filter(query::contains).toList()) {
-                Shards.execute(connection, "LOCK " + table + " IN ACCESS SHARE MODE");
+                DirectShards.execute(connection, "LOCK " + table + " IN ACCESS SHARE MODE");
             }
             long from = System.nanoTime();
-            long lastId = Shards.number(connection, "SELECT max(id) FROM employees WHERE id < ?", FIRST_FREE_ID);
+            long lastId = DirectShards.number(connection, "SELECT max(id) FROM employees WHERE id < ?", FIRST_FREE_ID);
             long[] contents = new long[(int) (Math.max(0, lastId) / shards.count()) + 1];
             Snapshot snapshot = new Snapshot(
                     step, shard, shards.count(), settled, from, System.nanoTime(), contents, new ArrayList<>());

@@ -27,7 +27,7 @@ public record SearchServer(Web web) {
     }
 
     /** Reads every document of an index, as it is at some moment of this call, but for the ids that the load leaves free. */
-    public Snapshot read(String index, Documents documents) {
+    public Snapshot read(String index, ExpectedDocuments documents) {
         long from = System.nanoTime();
         refresh(index);
         int slices = Math.clamp(

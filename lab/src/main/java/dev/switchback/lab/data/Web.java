@@ -42,7 +42,7 @@ public record Web(String url, @Nullable String token) {
                 throw new IllegalStateException("%s %s gave %d: %s"
                         .formatted(method, path, reply.statusCode(), new String(reply.body(), StandardCharsets.UTF_8)));
             }
-            return Documents.JSON.readTree(reply.body());
+            return ExpectedDocuments.JSON.readTree(reply.body());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** How each kind of fault is done to a machine, and undone. */
-record Blows(Machines machines, Addresses addresses, Random random) {
+record Blows(Machines machines, AddressChanges addresses, Random random) {
     private static final Duration CLEAN_SHUTDOWN = Duration.ofSeconds(10);
 
     private static final int MOST_SECONDS_OF_SKEW = 2 * 24 * 3600;
@@ -94,7 +94,7 @@ record Blows(Machines machines, Addresses addresses, Random random) {
                 victim.standby.markAsStandby();
                 yield new Blow("", promotion(victim));
             }
-            case REWRITE -> Rewrites.begin(machines.members.asOwner(victim.name), random);
+            case REWRITE -> TableRewrites.begin(machines.members.asOwner(victim.name), random);
             case FULL_DISK -> fillDisk(victim);
             case SKEWED_CLOCK -> skewClock(victim);
             case OLD_DISK, EMPTY_DISK -> {

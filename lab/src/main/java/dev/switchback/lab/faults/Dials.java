@@ -1,6 +1,6 @@
 package dev.switchback.lab.faults;
 
-import dev.switchback.fleet.Members;
+import dev.switchback.fleet.FleetMembers;
 import dev.switchback.lab.data.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +34,7 @@ public record Dials(Path file) {
         Path compiled = folder.resolve("machine.so");
         Path source = Files.writeString(folder.resolve("machine.c"), Resources.lab("machine.c"));
         String compiler = System.getenv().getOrDefault("CC", "cc");
-        Members.run(compiler, "-O2", "-shared", "-fPIC", "-o", compiled.toString(), source.toString(), "-ldl");
+        FleetMembers.run(compiler, "-O2", "-shared", "-fPIC", "-o", compiled.toString(), source.toString(), "-ldl");
         Files.setPosixFilePermissions(compiled, PosixFilePermissions.fromString("rwxr-xr-x"));
         return compiled;
     }

@@ -1,6 +1,6 @@
 package dev.switchback.lab.faults;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -32,7 +32,7 @@ public interface Faults {
 
         void restartAgents();
 
-        Shards asSuperuser(String store);
+        DirectShards asSuperuser(String store);
 
         /** Counts a fault that the caller has dealt by itself. */
         void count(Fault kind, String victim, String part);

@@ -1,6 +1,6 @@
 package dev.switchback.lab.faults;
 
-import dev.switchback.fleet.Members;
+import dev.switchback.fleet.FleetMembers;
 import dev.switchback.fleet.Standby;
 import dev.switchback.lab.faults.Dials.Disk;
 import dev.switchback.lab.load.Waiting;
@@ -27,7 +27,7 @@ final class Machine {
     /** Only a PostgreSQL server's is ever started. */
     final Standby standby;
 
-    private final Members members;
+    private final FleetMembers members;
     private final Network network;
     private final Dials dials;
     private final Map<String, String> environment;
@@ -40,7 +40,7 @@ final class Machine {
     private long launchedAt = System.nanoTime() - BETWEEN_LAUNCHES.toNanos();
 
     /** Without the compiled machine.c, the member has the real clock, disk and network. */
-    Machine(String name, Members members, Network network, Path folder, @Nullable Path library) {
+    Machine(String name, FleetMembers members, Network network, Path folder, @Nullable Path library) {
         this.name = name;
         this.members = members;
         this.network = network;

@@ -1,8 +1,8 @@
 package dev.switchback.lab.faults;
 
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.fleet.FleetMembers;
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.fleet.Members;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
@@ -32,7 +32,7 @@ public final class Machines implements AutoCloseable {
     private static final Duration SUPERVISION = Duration.ofMillis(100);
 
     final Network network;
-    final Members members;
+    final FleetMembers members;
 
     private final Path folder;
     private final Diary diary;
@@ -47,7 +47,7 @@ public final class Machines implements AutoCloseable {
         this.diary = diary;
         folder = Objects.requireNonNull(fleetFolder.getParent());
         library = compile();
-        members = Members.create(fleetFolder, spec);
+        members = FleetMembers.create(fleetFolder, spec);
         members.allowHost(Network.OTHER_LOOPBACK);
         network = new Network(members);
         members.names().forEach(name -> machines.put(name, new Machine(name, members, network, folder, library)));

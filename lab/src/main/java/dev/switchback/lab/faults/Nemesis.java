@@ -19,8 +19,8 @@ import static dev.switchback.lab.faults.Machines.POSTGRES;
 import static dev.switchback.lab.faults.Machines.ROUTER;
 
 import dev.switchback.fleet.FleetInfo;
-import dev.switchback.fleet.Members;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.fleet.FleetMembers;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.load.Waiting;
@@ -65,7 +65,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
 
     private final Machines machines;
     private final StatusCheck status;
-    private final Addresses addresses;
+    private final AddressChanges addresses;
     private final Diary diary;
     private final Set<Fault> wanted;
     private final Random schedule;
@@ -75,14 +75,14 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private final AtomicInteger holds = new AtomicInteger();
     private final AtomicInteger inForce = new AtomicInteger();
     private final AtomicBoolean armed = new AtomicBoolean();
-    private final AtomicReference<@Nullable Holder> hunted = new AtomicReference<>();
+    private final AtomicReference<@Nullable HolderKind> hunted = new AtomicReference<>();
     private volatile String leader = "";
     private volatile boolean closed;
     private volatile long lastEndedNanos = System.nanoTime();
 
     public Nemesis(Machines machines, FleetInfo fleet, Set<Fault> wanted, long seed, Diary diary) {
         status = new StatusCheck(fleet, diary);
-        addresses = new Addresses(machines, Operator.clientOf(fleet), diary);
+        addresses = new AddressChanges(machines, Operator.clientOf(fleet), diary);
         this.machines = machines;
         this.wanted = wanted;
         this.diary = diary;
@@ -105,7 +105,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
         });
         diary.inBackground(() -> {
             for (int turn = 0; !closed; turn++) {
-                hunted.set(turn % 2 == 0 ? Holder.ROUTER : Holder.AGENT);
+                hunted.set(turn % 2 == 0 ? HolderKind.ROUTER : HolderKind.AGENT);
                 Waiting.sleep(BETWEEN_HOLDERS);
             }
         });
@@ -210,7 +210,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     }
 
     @Override
-    public Shards asSuperuser(String store) {
+    public DirectShards asSuperuser(String store) {
         return machines.members.asSuperuser(store);
     }
 
@@ -302,7 +302,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     }
 
     private void copyDisk(Machine machine) {
-        Members.run("rm", "-rf", machines.oldDisk(machine).toString());
+        FleetMembers.run("rm", "-rf", machines.oldDisk(machine).toString());
         machine.copyDisk(machines.oldDisk(machine));
         diary.note("backup of " + machine.name);
     }
@@ -310,7 +310,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     /** The step that has been hit least is the likeliest to be hit next, so that rare ones get their share. */
     private Relay.@Nullable Ambush onRequest(String caller, String server, byte[] bytes, int length) {
         String callerRole = machines.roleOf(caller);
-        Holder holder = hunted.get();
+        HolderKind holder = hunted.get();
         if (holder != null
                 && holder.lands(bytes, length, callerRole, machines.roleOf(server))
                 && hunted.compareAndSet(holder, null)) {
@@ -342,7 +342,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     }
 
     /** While the answer to its landing waits. Half of the faults outlast the time for which the new store waits for it. */
-    private boolean strikeHolder(Holder holder, Machine victim) {
+    private boolean strikeHolder(HolderKind holder, Machine victim) {
         Fault kind = pick(OF_HOLDERS, aim);
         if (suits(kind, victim) && reserve(victim)) {
             Runnable undo = strike(kind, victim, List.of(), holder.toString(), aim);

@@ -1,6 +1,6 @@
 package dev.switchback.lab.faults;
 
-import dev.switchback.fleet.Members;
+import dev.switchback.fleet.FleetMembers;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -25,13 +25,13 @@ final class Network {
     /** Where a server is after every other change of its address. */
     static final String OTHER_LOOPBACK = "127.0.0.2";
 
-    private final Members members;
+    private final FleetMembers members;
     private final List<String> machines;
     private final Map<List<String>, Hop> hops = new ConcurrentHashMap<>();
     private final Map<String, List<Relay>> relaysTo = new ConcurrentHashMap<>();
     private volatile BiFunction<String, String, Relay.Tap> taps = (_, _) -> (_, _) -> null;
 
-    Network(Members members) {
+    Network(FleetMembers members) {
         this.members = members;
         machines = Stream.concat(Stream.of(CLIENTS, APPLICATIONS), members.names().stream())
                 .toList();

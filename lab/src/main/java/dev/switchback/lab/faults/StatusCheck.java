@@ -3,7 +3,7 @@ package dev.switchback.lab.faults;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.history.Diary;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Blocker;
@@ -52,7 +52,7 @@ public final class StatusCheck {
     public StatusCheck(FleetInfo fleet, Diary diary) {
         this.diary = diary;
         controllers =
-                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), FleetToken.of(fleet));
     }
 
     /** Other faults may hide this one, by stopping control for instance, so it has its time only once it is alone. */

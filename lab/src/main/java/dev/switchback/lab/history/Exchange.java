@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param written the {@link Content} that a {@code PUT} or {@code PATCH} sent
  * @param scheduled when it was due to be sent, from which its latency counts
  * @param status HTTP's; also 503 where it never left the client, and 504 where no reply came
- * @param version the reply's {@code ETag}, as {@link Versions} packs it
+ * @param version the reply's {@code ETag}, as {@link PackedVersions} packs it
  * @param seen the {@link Content} of the reply
  * @param epoch the reply's {@code Switchback-Epoch}, or 0
  * @param layout the reply's {@code Switchback-Layout}
@@ -84,9 +84,10 @@ public record Exchange(
 
     @Override
     public String toString() {
-        String asked =
-                condition == ALWAYS ? "" : condition == IF_ABSENT ? " if absent" : " if " + Versions.text(condition);
-        String got = version == Versions.NONE ? "" : " version " + Versions.text(version);
+        String asked = condition == ALWAYS
+                ? ""
+                : condition == IF_ABSENT ? " if absent" : " if " + PackedVersions.text(condition);
+        String got = version == PackedVersions.NONE ? "" : " version " + PackedVersions.text(version);
         String route = layout == null ? "" : " from " + layout + " at epoch " + epoch;
         return "%s%s -> %d%s%s [%d..%d us]".formatted(kind, asked, status, got, route, sent / 1000, done / 1000);
     }

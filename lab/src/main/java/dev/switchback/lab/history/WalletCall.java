@@ -30,7 +30,8 @@ public record WalletCall(
     public Exchange asExchange() {
         int status = outcome == Outcome.ANSWERED ? 200 : outcome == Outcome.NO_EFFECT ? 503 : 504;
         Operation.Kind kind = ticket == 0 ? Operation.Kind.GET : Operation.Kind.PATCH;
-        return new Exchange(kind, ticket, Exchange.ALWAYS, 0, sent, sent, done, status, Versions.NONE, 0, 0, null);
+        return new Exchange(
+                kind, ticket, Exchange.ALWAYS, 0, sent, sent, done, status, PackedVersions.NONE, 0, 0, null);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.switchback.lab.job;
 
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.LeaveTables;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +31,7 @@ public final class Applications implements AutoCloseable {
         Applications applications = new Applications();
         Runtime.getRuntime().addShutdownHook(applications.onExit);
         try {
-            applications.launch("Monolith", Shards.MAIN, fleet, logs);
+            applications.launch("Monolith", DirectShards.MAIN, fleet, logs);
             applications.launch("LeaveService", LeaveTables.NEW_STORE, fleet, logs);
             for (var started : applications.processes.entrySet()) {
                 applications.urls.put(started.getKey(), awaitUrl(started.getValue(), logs));
@@ -80,7 +80,8 @@ public final class Applications implements AutoCloseable {
     }
 
     private void launch(String program, String store, FleetInfo fleet, Path logs) throws IOException {
-        Shards leave = Shards.onPort(fleet, "leave_requests", Shards.links(fleet, LeaveTables.NEW_STORE));
+        DirectShards leave =
+                DirectShards.onPort(fleet, "leave_requests", DirectShards.links(fleet, LeaveTables.NEW_STORE));
         ProcessBuilder command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx128m",
@@ -94,7 +95,7 @@ public final class Applications implements AutoCloseable {
         command.environment()
                 .putAll(Map.of(
                         "PORT", "0",
-                        "DATABASE_URLS", String.join(",", Shards.of(fleet).urls()),
+                        "DATABASE_URLS", String.join(",", DirectShards.of(fleet).urls()),
                         "LEAVE_URLS", String.join(",", leave.urls()),
                         "SWITCHBACK_ROUTERS", String.join(",", fleet.routers()),
                         "SWITCHBACK_TOKEN_FILE", fleet.tokenFile()));

@@ -1,7 +1,7 @@
 package dev.switchback.lab.job;
 
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.load.Load;
 
 /** A migration of Quillmark's employees, under load on the routers' record API. */
@@ -18,7 +18,7 @@ public final class Job extends Steps {
 
     /** Adopts the dataset, for the split. The load is paused until {@link #warmUp} or {@link Load#setRate}. */
     public static Job adopt(Rig rig) {
-        return adopt(rig, Resources.example("quillmark/" + MIGRATION + ".yaml"), Stores.one(rig.fleet()));
+        return adopt(rig, Resources.example("quillmark/" + MIGRATION + ".yaml"), LayoutStores.one(rig.fleet()));
     }
 
     /** Like {@link #adopt(Rig)}, for a move of the table as it is. */
@@ -28,10 +28,12 @@ public final class Job extends Steps {
         String plan = "migration: move-employees\ndataset: employees\nreversible_for: 14d\n" + directSql
                 + "to: {store: " + store + "}\n";
         return adopt(
-                rig, plan, Stores.movingTo(rig.fleet(), store, rig.employees().shape()));
+                rig,
+                plan,
+                LayoutStores.movingTo(rig.fleet(), store, rig.employees().shape()));
     }
 
-    private static Job adopt(Rig rig, String plan, Stores stores) {
+    private static Job adopt(Rig rig, String plan, LayoutStores stores) {
         return new Job(rig, adoptEmployees(rig), Load.start(rig.fleet(), rig.employees(), 0, stores), plan);
     }
 

@@ -4,7 +4,7 @@ import dev.switchback.cli.Main;
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.history.OperatorCall;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.ClusterStatus;
@@ -48,7 +48,7 @@ public final class Operator {
     }
 
     public static ApiClient clientOf(FleetInfo fleet) {
-        return new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+        return new ApiClient(fleet.controllers().stream().map(URI::create).toList(), FleetToken.of(fleet));
     }
 
     /** The lowest of the dataset's epochs that any router has confirmed. */

@@ -4,9 +4,9 @@ import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +38,7 @@ public final class Rig implements AutoCloseable {
     public static Rig up(FleetSpec spec, Employees employees, boolean keepFolder) {
         Rig rig = withoutFleet(employees, keepFolder);
         try {
-            QuillmarkTables.load(Shards.of(Fleet.up(rig.fleetFolder(), spec)), employees);
+            QuillmarkTables.load(DirectShards.of(Fleet.up(rig.fleetFolder(), spec)), employees);
             return rig;
         } catch (RuntimeException failed) {
             rig.close();
@@ -73,8 +73,8 @@ public final class Rig implements AutoCloseable {
         return Fleet.info(fleetFolder());
     }
 
-    public Shards shards() {
-        return Shards.of(fleet());
+    public DirectShards shards() {
+        return DirectShards.of(fleet());
     }
 
     /** For the operators that it gives from now on. */

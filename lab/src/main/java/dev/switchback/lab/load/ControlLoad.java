@@ -52,7 +52,7 @@ public final class ControlLoad implements AutoCloseable {
         this.backends = backends;
         this.leaders = leaders;
         controllers = fleet.controllers().stream()
-                .map(url -> new ApiClient(List.of(URI.create(url)), Tokens.of(fleet)))
+                .map(url -> new ApiClient(List.of(URI.create(url)), FleetToken.of(fleet)))
                 .toList();
     }
 

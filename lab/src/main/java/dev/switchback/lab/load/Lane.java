@@ -2,7 +2,7 @@ package dev.switchback.lab.load;
 
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import io.vertx.core.Context;
@@ -124,7 +124,7 @@ final class Lane {
             if (request.condition() == Exchange.IF_ABSENT) {
                 http.putHeader("If-None-Match", "*");
             } else if (request.condition() != Exchange.ALWAYS) {
-                http.putHeader("If-Match", '"' + Versions.text(request.condition()) + '"');
+                http.putHeader("If-Match", '"' + PackedVersions.text(request.condition()) + '"');
             }
             Buffer body = Buffer.buffer(0);
             if (request.body() != null) {
@@ -163,7 +163,7 @@ final class Lane {
                     sent,
                     done,
                     status,
-                    Versions.fromEtag(response.getHeader("ETag")),
+                    PackedVersions.fromEtag(response.getHeader("ETag")),
                     status == 200 || status == 201 ? Content.of(request.key(), body.getBytes()) : Content.ABSENT,
                     epoch == null ? 0 : Integer.parseInt(epoch),
                     layout == null ? null : layoutNames.computeIfAbsent(layout, Function.identity()));
@@ -184,7 +184,7 @@ final class Lane {
                     status == 503 ? done : sent,
                     done,
                     status,
-                    Versions.NONE,
+                    PackedVersions.NONE,
                     Content.ABSENT,
                     0,
                     null));

@@ -9,8 +9,8 @@ import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.LeaveCall;
 import dev.switchback.lab.history.LeaveReading;
 import dev.switchback.lab.history.LeaveRow;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.io.IOException;
@@ -78,7 +78,7 @@ public final class LeaveLoad extends Traffic {
     private LeaveLoad(FleetInfo fleet, List<LeaveRow> seeded, long seed) {
         this.fleet = fleet;
         this.seeded = seeded;
-        token = Tokens.of(fleet);
+        token = FleetToken.of(fleet);
         known = Collections.synchronizedList(new ArrayList<>(seeded));
         random = new SplittableRandom(seed);
         lastTicket = seeded.size();
@@ -229,7 +229,7 @@ public final class LeaveLoad extends Traffic {
                 sent,
                 System.nanoTime(),
                 status,
-                Versions.NONE,
+                PackedVersions.NONE,
                 Content.ABSENT,
                 0,
                 null);

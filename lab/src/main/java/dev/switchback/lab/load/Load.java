@@ -5,9 +5,9 @@ import dev.switchback.lab.check.Checker;
 import dev.switchback.lab.check.Retagging;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Part;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.data.ShardSlice;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
@@ -56,7 +56,7 @@ public final class Load extends Traffic {
     private static final int CORES_PER_LANE = 4;
 
     private final Employees employees;
-    private volatile Stores stores;
+    private volatile LayoutStores stores;
     private final List<URI> routers;
     private final Workload workload;
     private final Vertx vertx;
@@ -70,18 +70,18 @@ public final class Load extends Traffic {
     private volatile int lastWrittenKey = 1;
     private volatile boolean balanced;
 
-    private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath, HttpVersion protocol) {
+    private Load(FleetInfo fleet, Employees employees, LayoutStores stores, String recordsPath, HttpVersion protocol) {
         this(fleet, employees, stores, recordsPath, protocol, CORES_PER_LANE);
     }
 
     private Load(
             FleetInfo fleet,
             Employees employees,
-            Stores stores,
+            LayoutStores stores,
             String recordsPath,
             HttpVersion protocol,
             int coresPerLane) {
-        String token = Tokens.of(fleet);
+        String token = FleetToken.of(fleet);
         this.employees = employees;
         this.stores = stores;
         routers = fleet.routers().stream().map(URI::create).toList();
@@ -97,17 +97,17 @@ public final class Load extends Traffic {
 
     /** Starts sending to all of the fleet's routers. The employees' seed also chooses the requests. */
     public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond) {
-        return start(fleet, employees, writesPerSecond, Stores.one(fleet));
+        return start(fleet, employees, writesPerSecond, LayoutStores.one(fleet));
     }
 
     /** Like the other {@code start}, for a dataset that may move to another store. */
-    public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores) {
+    public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond, LayoutStores stores) {
         return start(fleet, employees, writesPerSecond, stores, Employees.RECORDS_PATH);
     }
 
     /** Like the other {@code start}, for a table of employees that was adopted under another name. */
     public static Load start(
-            FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores, String recordsPath) {
+            FleetInfo fleet, Employees employees, int writesPerSecond, LayoutStores stores, String recordsPath) {
         Load load = new Load(fleet, employees, stores, recordsPath, HttpVersion.HTTP_1_1);
         load.startSending(writesPerSecond);
         return load;
@@ -117,9 +117,9 @@ public final class Load extends Traffic {
      * Paused, balanced, and for one part of the shards. It speaks HTTP/2, because over HTTP/1.1 each slow reply leads to
      * another connection, whose TLS handshake slows the router further.
      */
-    public static Load onPart(FleetInfo fleet, Employees employees, Part part) {
-        Load load =
-                new Load(fleet, employees, Stores.partOfOne(fleet, part), Employees.RECORDS_PATH, HttpVersion.HTTP_2);
+    public static Load onPart(FleetInfo fleet, Employees employees, ShardSlice part) {
+        Load load = new Load(
+                fleet, employees, LayoutStores.partOfOne(fleet, part), Employees.RECORDS_PATH, HttpVersion.HTTP_2);
         load.balance();
         load.startSending(0);
         return load;
@@ -127,7 +127,8 @@ public final class Load extends Traffic {
 
     /** Paused, and with an event loop for each core, to offer far more than the fleet can take. */
     public static Load flood(FleetInfo fleet, Employees employees) {
-        Load load = new Load(fleet, employees, Stores.one(fleet), Employees.RECORDS_PATH, HttpVersion.HTTP_1_1, 1);
+        Load load =
+                new Load(fleet, employees, LayoutStores.one(fleet), Employees.RECORDS_PATH, HttpVersion.HTTP_1_1, 1);
         load.startSending(0);
         return load;
     }
@@ -146,7 +147,7 @@ public final class Load extends Traffic {
     }
 
     /** For when a later migration has given the same shards other tables. */
-    public void readFrom(Stores changed) {
+    public void readFrom(LayoutStores changed) {
         stores = changed;
     }
 

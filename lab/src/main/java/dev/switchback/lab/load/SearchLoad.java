@@ -3,15 +3,15 @@ package dev.switchback.lab.load;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.SearchChecker;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Documents;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Search;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import java.io.IOException;
@@ -53,7 +53,7 @@ import tools.jackson.databind.JsonNode;
  * }</pre>
  */
 public final class SearchLoad implements AutoCloseable {
-    public static final String PATH = "/v1/indexes/" + Documents.INDEX + "/_search";
+    public static final String PATH = "/v1/indexes/" + ExpectedDocuments.INDEX + "/_search";
     private static final int RECENT_KEYS = 4;
     private static final int HOT_KEYS = 4;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -61,7 +61,7 @@ public final class SearchLoad implements AutoCloseable {
     private final FleetInfo fleet;
     private final Load load;
     private final List<Web> routers;
-    private final Documents documents;
+    private final ExpectedDocuments documents;
     private final Zipf keys;
     private final SplittableRandom random;
     private final Deque<Integer> recentKeys = new ArrayDeque<>();
@@ -79,10 +79,10 @@ public final class SearchLoad implements AutoCloseable {
         this.fleet = fleet;
         this.load = load;
         routers = fleet.routers().stream()
-                .map(url -> new Web(url, Tokens.of(fleet)))
+                .map(url -> new Web(url, FleetToken.of(fleet)))
                 .toList();
         Employees employees = load.employees();
-        documents = new Documents(employees);
+        documents = new ExpectedDocuments(employees);
         keys = new Zipf(employees.count(), employees.seed());
         random = new SplittableRandom(employees.seed()).split();
     }
@@ -129,7 +129,7 @@ public final class SearchLoad implements AutoCloseable {
 
     /** Reads the concrete indexes that Switchback has built, while the load goes on, for {@link #check}. */
     public void checkpoint() {
-        checkpoint(Documents.INDEX + "-*");
+        checkpoint(ExpectedDocuments.INDEX + "-*");
     }
 
     /** Like {@link #checkpoint()}, for those that a name or a pattern stands for. */
@@ -146,7 +146,7 @@ public final class SearchLoad implements AutoCloseable {
     public void checkpoint(String index, LongSupplier owedUntil) {
         SearchServer server = SearchServer.of(fleet);
         long drained = Long.MAX_VALUE;
-        if (server.indexes(Documents.INDEX + "-*").size() > 1) {
+        if (server.indexes(ExpectedDocuments.INDEX + "-*").size() > 1) {
             if (queuedRebuild != null) {
                 drained = queuedRebuild.stream()
                         .mapToLong(layout -> drain("?layout=" + layout))
@@ -191,7 +191,7 @@ public final class SearchLoad implements AutoCloseable {
 
     /** Stops the searches, drains the load, takes a last {@link #checkpoint()}, and gives every broken promise. */
     public List<Violation> check() {
-        return check(Documents.INDEX + "-*");
+        return check(ExpectedDocuments.INDEX + "-*");
     }
 
     /** Like {@link #check()}, with a last {@link #checkpoint(String)}. */
@@ -232,7 +232,7 @@ public final class SearchLoad implements AutoCloseable {
         try {
             HttpResponse<byte[]> reply = router.send("POST", PATH, query, TIMEOUT);
             long done = System.nanoTime();
-            JsonNode body = Documents.JSON.readTree(reply.body());
+            JsonNode body = ExpectedDocuments.JSON.readTree(reply.body());
             Map<Integer, Long> found = new HashMap<>();
             for (JsonNode hit : body.at("/hits/hits")) {
                 int id = hit.path("_id").asInt();
@@ -272,7 +272,7 @@ public final class SearchLoad implements AutoCloseable {
                 sent,
                 done,
                 status,
-                Versions.NONE,
+                PackedVersions.NONE,
                 seen,
                 epoch,
                 layout);

@@ -4,10 +4,10 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.RowChecker;
 import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
@@ -36,7 +36,7 @@ public final class SqlLoad extends Traffic {
     private static final int SESSIONS_PER_SHARD = 16;
 
     private final Employees employees;
-    private final Stores stores;
+    private final LayoutStores stores;
     private final Workload workload;
     private final List<HikariDataSource> pools;
     private final List<ExecutorService> threads;
@@ -46,9 +46,9 @@ public final class SqlLoad extends Traffic {
 
     private SqlLoad(FleetInfo fleet, Employees employees) {
         this.employees = employees;
-        stores = Stores.one(fleet);
+        stores = LayoutStores.one(fleet);
         workload = new Workload(employees);
-        Shards shards = Shards.of(fleet);
+        DirectShards shards = DirectShards.of(fleet);
         pools = IntStream.range(0, shards.count())
                 .mapToObj(shard -> shards.pool(shard, SESSIONS_PER_SHARD))
                 .toList();

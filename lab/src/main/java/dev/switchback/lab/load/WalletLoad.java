@@ -4,8 +4,8 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.check.WalletChecker;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.history.WalletCall;
@@ -64,7 +64,7 @@ public final class WalletLoad extends Traffic {
     private WalletLoad(FleetInfo fleet, long seed) {
         this.fleet = fleet;
         random = new SplittableRandom(seed);
-        pool = Shards.onPort(fleet, DATASET, 1).pool(0, CONNECTIONS);
+        pool = DirectShards.onPort(fleet, DATASET, 1).pool(0, CONNECTIONS);
         pool.setConnectionTimeout(MILLIS_FOR_A_CONNECTION);
         pool.setInitializationFailTimeout(-1);
         pool.addDataSourceProperty("loadBalanceHosts", "true");
@@ -73,7 +73,8 @@ public final class WalletLoad extends Traffic {
 
     /** Makes the tables, and gives the text of their dataset's file. */
     public static String createTables(FleetInfo fleet, boolean asGroup) {
-        Shards.of(fleet, FIRST_STORE).execute(Resources.sql("wallets-schema").formatted(WALLETS));
+        DirectShards.of(fleet, FIRST_STORE)
+                .execute(Resources.sql("wallets-schema").formatted(WALLETS));
         return Resources.lab(asGroup ? "wallets-group.yaml" : "wallets-dataset.yaml");
     }
 
@@ -152,13 +153,13 @@ public final class WalletLoad extends Traffic {
         try (Connection connection = pool.getConnection()) {
             connection.setAutoCommit(form == Form.AUTO_COMMIT);
             if (form == Form.REPEATABLE_READ || form == Form.SERIALIZABLE) {
-                Shards.execute(
+                DirectShards.execute(
                         connection,
                         "SET TRANSACTION ISOLATION LEVEL " + form.name().replace('_', ' '));
             }
             if (form == Form.AFTER_A_SAVEPOINT) {
                 Savepoint before = connection.setSavepoint();
-                Shards.execute(connection, sql);
+                DirectShards.execute(connection, sql);
                 connection.rollback(before);
             }
             outcome = form == Form.AUTO_COMMIT ? Outcome.UNKNOWN : outcome;
@@ -191,7 +192,7 @@ public final class WalletLoad extends Traffic {
 
     private WalletCall readStore(String store, LongSupplier owedUntil) {
         long from = System.nanoTime();
-        List<Wallet> seen = Shards.of(fleet, store)
+        List<Wallet> seen = DirectShards.of(fleet, store)
                 .inParallel(1, (connection, _, _) -> read(connection, READ.formatted("true")))
                 .getFirst();
         long sent = Math.min(from, owedUntil.getAsLong());

@@ -2,7 +2,7 @@ package dev.switchback.lab.load;
 
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,7 +44,7 @@ final class Workload {
     }
 
     void saw(Exchange exchange) {
-        if (unwritten == Exchange.ALWAYS && Versions.isUnwritten(exchange.version())) {
+        if (unwritten == Exchange.ALWAYS && PackedVersions.isUnwritten(exchange.version())) {
             unwritten = exchange.version();
         }
         if (exchange.key() < newestVersions.length()) {
@@ -71,7 +71,8 @@ final class Workload {
         } else if (percentile < 14 && !deleted.isEmpty()) {
             return put(deleted.removeLast(), Exchange.IF_ABSENT, stamp);
         } else if (percentile < 24) {
-            return put(key, newestVersions.get(key) == Versions.FIRST ? unwritten : newestVersions.get(key), stamp);
+            return put(
+                    key, newestVersions.get(key) == PackedVersions.FIRST ? unwritten : newestVersions.get(key), stamp);
         } else if (percentile < 29) {
             return new Request(Kind.PATCH, key, Exchange.ALWAYS, () -> employees.namePatch(key, stamp));
         } else if (percentile < 54) {

@@ -5,12 +5,12 @@ import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.ControlChecker;
 import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.LeaveTables;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.ControlCall;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.LeaveCall;
@@ -26,7 +26,7 @@ import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Traffic;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.lab.load.WalletLoad;
-import dev.switchback.lab.torture.Subject.Table;
+import dev.switchback.lab.torture.TortureSubject.Table;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -55,7 +55,7 @@ final class Clients implements AutoCloseable {
     private final FleetInfo fleet;
     private final Rig rig;
     private final Commander commander;
-    private final Patience patience;
+    private final ResumptionCheck patience;
     private final Load employees;
     private final Load staff;
     private final LeaveLoad leave;
@@ -71,16 +71,16 @@ final class Clients implements AutoCloseable {
         patience = setting.patience();
         long seed = rig.employees().seed();
         Employees flat = new Employees(RECORDS, ~seed, Employees.Shape.FLAT);
-        Shards main = Shards.of(fleet);
+        DirectShards main = DirectShards.of(fleet);
         QuillmarkTables.load(main, rig.employees());
-        QuillmarkTables.load(Shards.of(fleet, EAST), flat);
+        QuillmarkTables.load(DirectShards.of(fleet, EAST), flat);
         List<LeaveRow> seeded = LeaveTables.load(main, LEAVE_TAKERS, RECORDS / 2);
         main.execute("CREATE TABLE notices (id bigint PRIMARY KEY)");
         adoptAll(backends, setting.plans());
 
         employees = Load.start(fleet, rig.employees(), 0);
         staff = Load.start(
-                fleet, flat, 0, Stores.between(fleet, EAST, WEST, flat.shape()), "/v1/datasets/staff/records/");
+                fleet, flat, 0, LayoutStores.between(fleet, EAST, WEST, flat.shape()), "/v1/datasets/staff/records/");
         leave = LeaveLoad.start(fleet, seeded, seed, 0);
         wallets = WalletLoad.start(fleet, seed);
         searches = SearchLoad.start(fleet, employees, Math.max(5, requestsPerSecond / 25));
@@ -90,7 +90,7 @@ final class Clients implements AutoCloseable {
         operators = new ControlLoad(
                 fleet,
                 "notices",
-                Map.of(Shards.MAIN, Objects.requireNonNull(backends.get(Shards.MAIN))),
+                Map.of(DirectShards.MAIN, Objects.requireNonNull(backends.get(DirectShards.MAIN))),
                 patience.faults()::sawLeader);
         operators.start(seed, patience.diary());
         // New JVMs cannot take the whole load at once. Each write comes with a read.
@@ -108,22 +108,26 @@ final class Clients implements AutoCloseable {
         return new Employees(RECORDS, seed);
     }
 
-    List<Subject> subjects() {
+    List<TortureSubject> subjects() {
         MainStore main = new MainStore(employees, new SpareRecords(fleet), patience);
         return List.of(
-                new Subject.Split(fleet, employees, main),
-                new Subject.Rebuild(fleet, searches, main),
-                new Subject.Move(
+                new TortureSubject.Split(fleet, employees, main),
+                new TortureSubject.Rebuild(fleet, searches, main),
+                new TortureSubject.Move(
                         "reshard", new Table("staff", "employees", "name", EAST, WEST), "id", fleet, staff, main),
-                new Subject.Move(
+                new TortureSubject.Move(
                         "extract",
                         new Table(
-                                LeaveTables.DATASET, LeaveTables.DATASET, "reason", Shards.MAIN, LeaveTables.NEW_STORE),
+                                LeaveTables.DATASET,
+                                LeaveTables.DATASET,
+                                "reason",
+                                DirectShards.MAIN,
+                                LeaveTables.NEW_STORE),
                         "employee_id",
                         fleet,
                         leave,
                         main),
-                new Subject.Move(
+                new TortureSubject.Move(
                         "relocate",
                         new Table(
                                 WalletLoad.DATASET,
@@ -141,11 +145,13 @@ final class Clients implements AutoCloseable {
     void awaitService() {
         long from = System.nanoTime();
         patience.until(
-                "every controller commits", () -> Patience.unless(operators.everyControllerCommits(), "one does not"));
+                "every controller commits",
+                () -> ResumptionCheck.unless(operators.everyControllerCommits(), "one does not"));
         for (Load load : List.of(employees, staff)) {
             patience.until(
                     "every slice takes writes",
-                    () -> Patience.unless(Double.isFinite(load.secondsUntilEverySliceIsWritten(from)), "one does not"));
+                    () -> ResumptionCheck.unless(
+                            Double.isFinite(load.secondsUntilEverySliceIsWritten(from)), "one does not"));
         }
     }
 
@@ -157,7 +163,7 @@ final class Clients implements AutoCloseable {
                     () -> commander.status().troubles().stream()
                             .map(String::valueOf)
                             .findFirst());
-        } catch (Patience.Stuck stuck) {
+        } catch (ResumptionCheck.Stuck stuck) {
             patience.diary().violated(new Violation(Violation.Promise.STATUS, String.valueOf(stuck.getMessage())));
         }
     }
@@ -241,7 +247,7 @@ final class Clients implements AutoCloseable {
         commander.insist(new Command.StartIndex(index.plan(), new Throttle(0, 0), false, null));
         patience.until("the first index serves", () -> {
             MigrationStatus status = commander.status(index.migration());
-            return Patience.unless(status.phase() == MigrationStatus.Phase.CONTRACTED, status.toString());
+            return ResumptionCheck.unless(status.phase() == MigrationStatus.Phase.CONTRACTED, status.toString());
         });
         awaitDatasets();
     }
@@ -249,7 +255,7 @@ final class Clients implements AutoCloseable {
     private void awaitDatasets() {
         patience.until("every router serves every dataset", () -> {
             ClusterStatus status = commander.status();
-            return Patience.unless(
+            return ResumptionCheck.unless(
                     status.datasets().stream().noneMatch(ClusterStatus.DatasetStatus::busy)
                             && status.routers().stream().allMatch(ClusterStatus.RouterStatus::current),
                     status.toString());

@@ -20,7 +20,7 @@ import java.util.UUID;
  * The controllers' API, for an operator who never gives up. A command keeps its id until it has a definite answer, so
  * that no try which a partition held back can take effect after the next command.
  */
-final class Commander implements Suspensions.Controllers {
+final class Commander implements RecordedSuspensions.Controllers {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     sealed interface Answer {}
@@ -30,9 +30,9 @@ final class Commander implements Suspensions.Controllers {
     record Refused(Problem problem) implements Answer {}
 
     private final ApiClient controllers;
-    private final Patience patience;
+    private final ResumptionCheck patience;
 
-    Commander(FleetInfo fleet, Patience patience) {
+    Commander(FleetInfo fleet, ResumptionCheck patience) {
         this.patience = patience;
         controllers = Operator.clientOf(fleet);
     }

@@ -2,7 +2,7 @@ package dev.switchback.lab.torture;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.Content;
@@ -31,7 +31,7 @@ final class Detours {
     /** A move that failed to wait would by then have acknowledged writes with one copy. */
     private static final Duration LONG_ENOUGH_TO_SUSPEND = Duration.ofSeconds(4);
 
-    private final Subject subject;
+    private final TortureSubject subject;
     private final SplittableRandom random;
     private final FleetInfo fleet;
     private final Tour.Setting setting;
@@ -41,13 +41,13 @@ final class Detours {
     private final List<Fault> deck = new ArrayList<>();
 
     /** The last of each kind that was made in this round's old store. */
-    private final Map<Redefinition.Kind, Redefinition> owed = new EnumMap<>(Redefinition.Kind.class);
+    private final Map<TableChange.Kind, TableChange> owed = new EnumMap<>(TableChange.Kind.class);
 
     private int oldDisks;
     private long addedColumns;
     private long redefinitions;
 
-    Detours(Subject subject, SplittableRandom random, Tour.Setting setting) {
+    Detours(TortureSubject subject, SplittableRandom random, Tour.Setting setting) {
         this.subject = subject;
         this.random = random;
         this.setting = setting;
@@ -69,15 +69,16 @@ final class Detours {
     }
 
     void loseDisk(Tour tour) {
-        Optional<Subject.Loss> loss = subject.lossOfDisk(tour.round, random, random.nextBoolean());
+        Optional<TortureSubject.Loss> loss = subject.lossOfDisk(tour.round, random, random.nextBoolean());
         if (loss.isEmpty() || !suffer(loss.get(), tour, tour::handOverAtRandom)) {
             tour.cutOver();
         }
     }
 
     void checkAfterContract(Tour tour) {
-        Shards contracted = Shards.of(fleet, subject.table(tour.round).newStore());
-        for (Redefinition change : owed.values()) {
+        DirectShards contracted =
+                DirectShards.of(fleet, subject.table(tour.round).newStore());
+        for (TableChange change : owed.values()) {
             setting.patience().retry("the definitions of " + tour.name + " can be read", () -> {
                 if (!change.isOnAll(contracted)) {
                     setting.patience()
@@ -92,7 +93,7 @@ final class Detours {
     }
 
     private void take(Fault kind, Tour tour) {
-        Subject.Table table = subject.table(tour.round);
+        TortureSubject.Table table = subject.table(tour.round);
         String store = random.nextBoolean() ? table.oldStore() : table.newStore();
         faults.levers(kind).ifPresent(levers -> {
             Consumer<String> count = what -> levers.count(kind, what, table.partOf(store));
@@ -107,13 +108,13 @@ final class Detours {
         });
     }
 
-    private void redefine(Tour tour, Subject.Table table, String store, Consumer<String> count) {
-        Shards shards = Shards.of(fleet, store);
-        var kinds = List.of(Redefinition.Kind.values());
+    private void redefine(Tour tour, TortureSubject.Table table, String store, Consumer<String> count) {
+        DirectShards shards = DirectShards.of(fleet, store);
+        var kinds = List.of(TableChange.Kind.values());
         var kind = kinds.get(random.nextInt(kinds.size()));
         long number = ++redefinitions;
-        Redefinition change =
-                setting.patience().get(store + " answers", () -> Redefinition.of(kind, table, shards, number));
+        TableChange change =
+                setting.patience().get(store + " answers", () -> TableChange.of(kind, table, shards, number));
         run(shards, change.statement());
         count.accept(store + ": " + change.statement());
         // The new store may yet be emptied, and what only it has goes with it.
@@ -123,24 +124,24 @@ final class Detours {
             owed.remove(kind);
         }
         tour.pilot.carryByHandIfRefused(() -> Stream.of(table.oldStore(), table.newStore())
-                .forEach(each -> run(Shards.of(fleet, each), change.statement())));
+                .forEach(each -> run(DirectShards.of(fleet, each), change.statement())));
         tour.verify();
         tour.pilot.carryByHandIfRefused(() -> {});
     }
 
-    private void amend(Tour tour, Subject.Table table, String store, Consumer<String> count) {
-        List<String> urls = Shards.of(fleet, store).urls();
+    private void amend(Tour tour, TortureSubject.Table table, String store, Consumer<String> count) {
+        List<String> urls = DirectShards.of(fleet, store).urls();
         String column = "added_" + addedColumns++;
         subject.expectAlteration();
         run(
-                new Shards(List.of(urls.get(random.nextInt(urls.size())))),
+                new DirectShards(List.of(urls.get(random.nextInt(urls.size())))),
                 "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT %s"
                         .formatted(table.name(), column, Content.NUMBERED_DEFAULT));
         count.accept(store + ": " + column);
         tour.verifyBy(new Command.Amend(tour.name, null));
     }
 
-    private void publish(Tour tour, Shards servers, Runnable count) {
+    private void publish(Tour tour, DirectShards servers, Runnable count) {
         run(servers, PUBLISH);
         count.run();
         tour.cutOver();
@@ -148,10 +149,10 @@ final class Detours {
         run(servers, "DROP PUBLICATION IF EXISTS changes");
     }
 
-    private void sweep(Faults.Levers levers, Subject.Table table, String store) {
-        Tombstones tombstones = new Tombstones(fleet, levers);
+    private void sweep(Faults.Levers levers, TortureSubject.Table table, String store) {
+        TombstoneCollections tombstones = new TombstoneCollections(fleet, levers);
         levers.count(Fault.SWEEP, subject.name(), table.partOf(store));
-        long collected = subject instanceof Subject.Rebuild
+        long collected = subject instanceof TortureSubject.Rebuild
                 ? tombstones.collectInIndex()
                 : tombstones.collectIn(store, table.dataset());
         setting.tally().collected(subject.name(), collected);
@@ -164,7 +165,7 @@ final class Detours {
             tour.handOverAtRandom();
             tour.verify();
             take(Fault.SWEEP, tour);
-            Subject.Loss ofNewStore =
+            TortureSubject.Loss ofNewStore =
                     subject.lossOfDisk(tour.round, random, false).orElseThrow();
             if (ofNewStore.kind() != Fault.EMPTY_DISK || !suffer(ofNewStore, tour, () -> {})) {
                 tour.startAfresh(random.nextBoolean(), true);
@@ -175,13 +176,13 @@ final class Detours {
     }
 
     /** Says whether that kind of fault is dealt. */
-    private boolean suffer(Subject.Loss loss, Tour tour, Runnable sinceBackup) {
+    private boolean suffer(TortureSubject.Loss loss, Tour tour, Runnable sinceBackup) {
         Faults.Levers levers = faults.levers(loss.kind()).orElse(null);
         if (levers == null) {
             return false;
         }
         Runnable vouch = () -> {};
-        if (loss.kind() == Fault.EMPTY_DISK && subject instanceof Subject.Move move) {
+        if (loss.kind() == Fault.EMPTY_DISK && subject instanceof TortureSubject.Move move) {
             long trusted = tour.trustedRuns(move);
             vouch = () -> tour.vouchIfAsked(move, trusted);
         }
@@ -206,7 +207,7 @@ final class Detours {
      * a real one, so it keeps its disk for that long. It is dead when the question is put, and acknowledges no more.
      */
     private void replaceOnceHarmless(
-            Subject.Loss loss, Tour tour, Faults.Levers levers, BooleanSupplier backupSuffices) {
+            TortureSubject.Loss loss, Tour tour, Faults.Levers levers, BooleanSupplier backupSuffices) {
         while (backupSuffices.getAsBoolean()) {
             if (loss.ofOldStore() && setting.plans().waitWhenDown() && oldDisks++ % 2 == 0) {
                 replaceWhileNewStoreIsDown(loss, tour, levers);
@@ -220,9 +221,9 @@ final class Detours {
     }
 
     /** A move that waits has no write with one copy, so the new store must give back all that the old disk lacks. */
-    private void replaceWhileNewStoreIsDown(Subject.Loss loss, Tour tour, Faults.Levers levers) {
+    private void replaceWhileNewStoreIsDown(TortureSubject.Loss loss, Tour tour, Faults.Levers levers) {
         String store = subject.table(tour.round).newStore();
-        List<String> servers = IntStream.range(0, Shards.of(fleet, store).count())
+        List<String> servers = IntStream.range(0, DirectShards.of(fleet, store).count())
                 .mapToObj(shard -> store + "-" + shard)
                 .toList();
         levers.whileDown(servers, "as the new store, beside an old disk", () -> {
@@ -236,7 +237,7 @@ final class Detours {
         });
     }
 
-    private boolean replace(Subject.Loss loss, Tour tour, Faults.Levers levers) {
+    private boolean replace(TortureSubject.Loss loss, Tour tour, Faults.Levers levers) {
         return levers.replace(loss.server(), loss.kind(), loss.part(), () -> {
             if (!loss.ofOldStore()) {
                 return true;
@@ -247,7 +248,7 @@ final class Detours {
         });
     }
 
-    private void run(Shards shards, String statements) {
+    private void run(DirectShards shards, String statements) {
         setting.patience()
                 .retry(statements + " has run", () -> shards.execute("SET lock_timeout = '2s'; " + statements));
     }

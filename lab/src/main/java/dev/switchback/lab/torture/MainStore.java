@@ -19,10 +19,10 @@ final class MainStore {
     private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
     private final Traffic employees;
     private final SpareRecords spares;
-    private final Patience patience;
+    private final ResumptionCheck patience;
     private int losses;
 
-    MainStore(Traffic employees, SpareRecords spares, Patience patience) {
+    MainStore(Traffic employees, SpareRecords spares, ResumptionCheck patience) {
         this.spares = spares;
         this.employees = employees;
         this.patience = patience;
@@ -76,11 +76,11 @@ final class MainStore {
         try {
             patience.until(
                     "the faults have paused",
-                    () -> Patience.unless(patience.faults().isCalm(), "one lasts"));
+                    () -> ResumptionCheck.unless(patience.faults().isCalm(), "one lasts"));
             long enough = employees.acknowledgedWrites() + WRITES_THAT_SHOW_NO_BACKLOG;
             patience.until(
                     "the employees take writes",
-                    () -> Patience.unless(employees.acknowledgedWrites() >= enough, "too few are acknowledged"));
+                    () -> ResumptionCheck.unless(employees.acknowledgedWrites() >= enough, "too few are acknowledged"));
             employees.drain();
         } finally {
             patience.faults().relent();

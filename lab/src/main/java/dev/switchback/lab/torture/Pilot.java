@@ -39,10 +39,10 @@ final class Pilot {
     final String migration;
 
     private final Commander commander;
-    private final Patience patience;
+    private final ResumptionCheck patience;
     private final Diary diary;
     private final Tally tally;
-    private final Suspensions suspensions;
+    private final RecordedSuspensions suspensions;
     private final Consumer<MigrationStatus> whileSuspended;
     private final List<OperatorCall> calls = new ArrayList<>();
     private String lastRefusal = "";
@@ -50,7 +50,11 @@ final class Pilot {
     private boolean oldStoreMayLackWrites;
     private Runnable carryByHand = () -> {};
 
-    Pilot(String migration, Tour.Setting setting, Suspensions suspensions, Consumer<MigrationStatus> whileSuspended) {
+    Pilot(
+            String migration,
+            Tour.Setting setting,
+            RecordedSuspensions suspensions,
+            Consumer<MigrationStatus> whileSuspended) {
         this.migration = migration;
         this.suspensions = suspensions;
         this.whileSuspended = whileSuspended;
@@ -125,7 +129,7 @@ final class Pilot {
         String command = String.join(" ", words(detach));
         patience.until(migration + " refuses " + command + " with one of " + refusals, () -> {
             Optional<String> code = commander.wouldRefuse(detach);
-            return Patience.unless(
+            return ResumptionCheck.unless(
                     code.filter(refusals::contains).isPresent(), "a dry run gives " + code.orElse("no refusal"));
         });
         if (attempt(detach) || (lastRefusal.contains(STATEMENT) && vouchIfTrue(detach))) {
@@ -149,7 +153,7 @@ final class Pilot {
     }
 
     boolean isSuspended() {
-        return Suspensions.isInForce(suspensions.status(migration));
+        return RecordedSuspensions.isInForce(suspensions.status(migration));
     }
 
     List<OperatorCall> calls() {
@@ -170,7 +174,7 @@ final class Pilot {
                 && (rollback.detach() || rollback.all())
                 && (codes.contains("old_store_restarted") || lastRefusal.contains(STATEMENT))) {
             accepted = vouchIfTrue(rollback);
-        } else if (Suspensions.isInForce(status)) {
+        } else if (RecordedSuspensions.isInForce(status)) {
             // It gets no command, because it must come back unaided.
             whileSuspended.accept(status);
         } else if (status.busy()) {

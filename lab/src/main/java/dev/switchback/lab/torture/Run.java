@@ -22,7 +22,7 @@ final class Run {
     private final Rig rig;
     private final Faults faults;
     private final Diary diary;
-    private final Patience patience;
+    private final ResumptionCheck patience;
     private final Tally tally = new Tally();
     private final Map<String, Layouts> holding = new ConcurrentHashMap<>();
     private volatile boolean timeUp;
@@ -31,7 +31,7 @@ final class Run {
         this.rig = rig;
         this.faults = faults;
         this.diary = diary;
-        patience = new Patience(faults, diary);
+        patience = new ResumptionCheck(faults, diary);
     }
 
     /** {@code notReady} names the nodes that have yet to come back. */
@@ -44,7 +44,7 @@ final class Run {
             faults.begin();
             SplittableRandom seeds = new SplittableRandom(rig.employees().seed());
             List<Thread> tours = new ArrayList<>();
-            for (Subject subject : clients.subjects()) {
+            for (TortureSubject subject : clients.subjects()) {
                 SplittableRandom random = seeds.split();
                 tours.add(diary.inBackground(() -> unlessStuck(() -> migrate(subject, random, setting))));
             }
@@ -70,15 +70,15 @@ final class Run {
         }
     }
 
-    private void migrate(Subject subject, SplittableRandom random, Tour.Setting setting) {
-        Suspensions suspensions = new Suspensions(setting.commander(), tally, diary);
+    private void migrate(TortureSubject subject, SplittableRandom random, Tour.Setting setting) {
+        RecordedSuspensions suspensions = new RecordedSuspensions(setting.commander(), tally, diary);
         Detours detours = new Detours(subject, random, setting);
         for (int round = 0; round == 0 || !timeUp; round++) {
             Tour tour = new Tour(subject, round, random, setting, suspensions, detours);
             try {
                 tour.run();
             } finally {
-                holding.put(subject.name(), Subject.asInFirstRound(round, tour.holding()));
+                holding.put(subject.name(), TortureSubject.asInFirstRound(round, tour.holding()));
             }
         }
     }
@@ -94,7 +94,7 @@ final class Run {
     private void unlessStuck(Runnable work) {
         try {
             work.run();
-        } catch (Patience.Stuck stuck) {
+        } catch (ResumptionCheck.Stuck stuck) {
             diary.violated(new Violation(Violation.Promise.PROGRESS, String.valueOf(stuck.getMessage())));
         }
     }

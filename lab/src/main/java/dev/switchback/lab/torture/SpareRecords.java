@@ -2,13 +2,13 @@ package dev.switchback.lab.torture;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.data.Web;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.lab.load.SearchLoad;
-import dev.switchback.lab.load.Tokens;
 import dev.switchback.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,8 +62,8 @@ record SpareRecords(FleetInfo fleet) {
 
     /** The key and version of each employee whom the load has written. */
     Set<String> versionsOfTheOthers() {
-        return Tombstones.texts(
-                Shards.of(fleet),
+        return TombstoneCollections.texts(
+                DirectShards.of(fleet),
                 "SELECT concat_ws(' ', k1, epoch, counter) FROM switchback_employees.versions WHERE counter > 0 AND k1 < "
                         + QuillmarkTables.FIRST_FREE_ID);
     }
@@ -76,11 +76,11 @@ record SpareRecords(FleetInfo fleet) {
 
     /** By plain SQL, which takes a moment where the routers of a busy fleet would take a minute. */
     void makeAndDelete(int records) {
-        Shards main = Shards.of(fleet);
+        DirectShards main = DirectShards.of(fleet);
         main.inParallel(
                 1,
                 (connection, shard, _) ->
-                        Shards.execute(connection, """
+                        DirectShards.execute(connection, """
             INSERT INTO employees (id, name) SELECT id, 'Passing' FROM generate_series(%1$d, %1$d + %2$d) id WHERE id %% %3$d = %4$d;
             DELETE FROM employees WHERE id >= %1$d""".formatted(FIRST_DELETED, records, main.count(), shard)));
     }
@@ -92,9 +92,9 @@ record SpareRecords(FleetInfo fleet) {
     /** Fails unless the answer is a success or "not found". */
     private JsonNode send(String method, String path, Map<String, ?> body) {
         try {
-            HttpResponse<byte[]> reply = new Web(fleet.routers().getFirst(), Tokens.of(fleet))
+            HttpResponse<byte[]> reply = new Web(fleet.routers().getFirst(), FleetToken.of(fleet))
                     .send(method, path, body.isEmpty() ? new byte[0] : Json.bytes(body), TIMEOUT);
-            JsonNode answer = Documents.JSON.readTree(reply.body());
+            JsonNode answer = ExpectedDocuments.JSON.readTree(reply.body());
             if (reply.statusCode() / 100 != 2 && reply.statusCode() != 404) {
                 throw new IllegalStateException(method + " " + path + " gave " + answer);
             }

@@ -3,10 +3,10 @@ package dev.switchback.lab.torture;
 import dev.switchback.cli.files.Durations;
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.fleet.FleetMembers;
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.fleet.Members;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.LeaveTables;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Machines;
 import dev.switchback.lab.faults.Nemesis;
@@ -180,7 +180,7 @@ public final class Torture implements Callable<Integer> {
             try (Applications applications = Applications.start(machines.forApplications(fleet), logs(rig));
                     Nemesis nemesis = new Nemesis(machines, relayed, kinds, seed, diary)) {
                 Map<String, String> backends = Map.of(
-                        Shards.MAIN, applications.url(Shards.MAIN),
+                        DirectShards.MAIN, applications.url(DirectShards.MAIN),
                         LeaveTables.NEW_STORE, applications.url(LeaveTables.NEW_STORE));
                 Report report = new Run(rig, nemesis, diary).go(relayed, backends, terms(), machines::notReady);
                 applications.ended().forEach(program -> diary.note("ended by itself: " + program));
@@ -201,10 +201,10 @@ public final class Torture implements Callable<Integer> {
         URI first = URI.create("http://" + given.listen);
         URI second = URI.create("http://" + first.getHost() + ":" + (first.getPort() + 1));
         try (Applications applications = Applications.start(fleet, Files.createDirectories(logs(rig)));
-                var _ = Relay.plain(address(first), address(URI.create(applications.url(Shards.MAIN))));
+                var _ = Relay.plain(address(first), address(URI.create(applications.url(DirectShards.MAIN))));
                 var _ = Relay.plain(address(second), address(URI.create(applications.url(LeaveTables.NEW_STORE))))) {
             Map<String, String> backends =
-                    Map.of(Shards.MAIN, first.toString(), LeaveTables.NEW_STORE, second.toString());
+                    Map.of(DirectShards.MAIN, first.toString(), LeaveTables.NEW_STORE, second.toString());
             return new Run(rig, new OutsideFaults(duration), diary).go(fleet, backends, terms(), List::of);
         }
     }
@@ -222,7 +222,7 @@ public final class Torture implements Callable<Integer> {
                     history.getValue().stream().map(Json::text).toList());
         }
         if (Files.exists(logs(rig))) {
-            Members.run(
+            FleetMembers.run(
                     "cp", "-r", logs(rig).toString(), folder.toAbsolutePath().toString());
         }
         diary.note("the timeline, the history and the logs are in " + folder);
@@ -231,7 +231,7 @@ public final class Torture implements Callable<Integer> {
     /** What hangs leaves no line in a log. */
     private void dumpThreads(Rig rig, String name, long pid) {
         try {
-            Members.run(
+            FleetMembers.run(
                     Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
                     Long.toString(pid),
                     "Thread.dump_to_file",

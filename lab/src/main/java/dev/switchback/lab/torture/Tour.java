@@ -38,7 +38,7 @@ final class Tour {
             Rig rig,
             Plans plans,
             Commander commander,
-            Patience patience,
+            ResumptionCheck patience,
             Tally tally,
             BooleanSupplier isTimeUp) {}
 
@@ -46,21 +46,21 @@ final class Tour {
     final String name;
     final Pilot pilot;
 
-    private final Subject subject;
+    private final TortureSubject subject;
     private final SplittableRandom random;
     private final Setting setting;
     private final Faults faults;
-    private final Suspensions suspensions;
+    private final RecordedSuspensions suspensions;
     private final Detours detours;
 
     private int triesToGiveUp;
 
     Tour(
-            Subject subject,
+            TortureSubject subject,
             int round,
             SplittableRandom random,
             Setting setting,
-            Suspensions suspensions,
+            RecordedSuspensions suspensions,
             Detours detours) {
         this.suspensions = suspensions;
         this.detours = detours;
@@ -136,8 +136,8 @@ final class Tour {
             case 8 -> startAfresh(true, false);
             case 9 ->
                 startAfresh(
-                        random.nextInt(4) == 0 && !(subject instanceof Subject.Move),
-                        !(subject instanceof Subject.Split));
+                        random.nextInt(4) == 0 && !(subject instanceof TortureSubject.Move),
+                        !(subject instanceof TortureSubject.Split));
             default -> detours.loseDisk(this);
         }
     }
@@ -192,7 +192,7 @@ final class Tour {
     }
 
     /** Gives runs of the old servers that have lasted through a whole verification, so the new store has vouched for them. */
-    long trustedRuns(Subject.Move move) {
+    long trustedRuns(TortureSubject.Move move) {
         long before;
         do {
             before = oldRuns(move);
@@ -201,12 +201,12 @@ final class Tour {
         return before;
     }
 
-    private long oldRuns(Subject.Move move) {
+    private long oldRuns(TortureSubject.Move move) {
         return setting.patience().get("the old store of " + name + " answers", () -> move.oldRuns(round));
     }
 
     /** An empty new store cannot vouch for an old server that another fault has restarted, so the operator must. */
-    void vouchIfAsked(Subject.Move move, long trustedRuns) {
+    void vouchIfAsked(TortureSubject.Move move, long trustedRuns) {
         if (!Pilot.isVerified(pilot.reach(
                 new Command.Verify(name),
                 status -> Pilot.isVerified(status)
@@ -282,7 +282,7 @@ final class Tour {
         setting.patience()
                 .until(
                         "the clients of " + name + " are served",
-                        () -> Patience.unless(subject.served() >= enough, "too few are"));
+                        () -> ResumptionCheck.unless(subject.served() >= enough, "too few are"));
         setting.patience()
                 .retry(
                         "the layouts of " + name + " can be read",
@@ -292,7 +292,7 @@ final class Tour {
     private void tryGate(MigrationStatus status) {
         var index = status.index();
         if (index == null) {
-            suspensions.tryGate(name, name, Suspensions.ANY_LAYOUT);
+            suspensions.tryGate(name, name, RecordedSuspensions.ANY_LAYOUT);
         } else {
             concreteIndex(status).forEach(layout -> suspensions.tryGate(name, index.name(), layout));
         }
@@ -302,7 +302,7 @@ final class Tour {
         String text = subject.plan(round)
                 .replaceFirst("migration: .*", "migration: " + name)
                 .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
-        return switch (setting.plans().read(name, text, !(subject instanceof Subject.Split))) {
+        return switch (setting.plans().read(name, text, !(subject instanceof TortureSubject.Split))) {
             case PlanFile tables -> new Command.Start(tables.plan(), PACE, paused, null);
             case IndexPlanFile index -> new Command.StartIndex(index.plan(), PACE, paused, null);
         };

@@ -10,7 +10,7 @@ import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.LeaveCall;
 import dev.switchback.lab.history.LeaveReading;
 import dev.switchback.lab.history.LeaveRow;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,7 +165,8 @@ class LeaveCheckerTest {
         long condition = kind == Kind.PUT ? Exchange.IF_ABSENT : Exchange.ALWAYS;
         calls.add(new LeaveCall(
                 ANN,
-                new Exchange(kind, ticket, condition, written, now, now, now + 5, status, Versions.NONE, 0, 0, null),
+                new Exchange(
+                        kind, ticket, condition, written, now, now, now + 5, status, PackedVersions.NONE, 0, 0, null),
                 rows));
     }
 

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +162,17 @@ class MoveCheckerTest {
 
     private static Exchange read(int key, long at, String layout, int epoch) {
         return new Exchange(
-                Kind.GET, key, Exchange.ALWAYS, 0, at, at, at + 1, 200, Versions.FIRST, content(1), epoch, layout);
+                Kind.GET,
+                key,
+                Exchange.ALWAYS,
+                0,
+                at,
+                at,
+                at + 1,
+                200,
+                PackedVersions.FIRST,
+                content(1),
+                epoch,
+                layout);
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ class RandomHistoriesTest {
         snapshots.clear();
         acknowledged.clear();
         content = FIRST;
-        version = Versions.FIRST;
+        version = PackedVersions.FIRST;
         int overlap = random.nextInt(1, 100);
         for (int request = 2; request < REQUESTS; request++) {
             long at = request * 10L;
@@ -81,8 +81,9 @@ class RandomHistoriesTest {
             case PATCH -> (random.nextBoolean() ? Part.NAME : Part.REST).holding(value);
             case GET, DELETE -> Content.ABSENT;
         };
-        long known =
-                acknowledged.isEmpty() ? Versions.FIRST : acknowledged.getLast().version();
+        long known = acknowledged.isEmpty()
+                ? PackedVersions.FIRST
+                : acknowledged.getLast().version();
         long condition = kind != Kind.PUT
                 ? Exchange.ALWAYS
                 : List.of(Exchange.ALWAYS, Exchange.IF_ABSENT, known).get(random.nextInt(3));
@@ -98,7 +99,7 @@ class RandomHistoriesTest {
                         sent,
                         lost ? sent : done,
                         lost ? 504 : status,
-                        Versions.NONE,
+                        PackedVersions.NONE,
                         0,
                         0,
                         null)
@@ -120,7 +121,7 @@ class RandomHistoriesTest {
                 : condition != Exchange.ALWAYS && (!existed || condition != version)) {
             return 412;
         }
-        version = Math.max(version, Versions.of(1, 0)) + 1;
+        version = Math.max(version, PackedVersions.of(1, 0)) + 1;
         Part kept = Part.NAME.of(written) == 0 ? Part.NAME : Part.REST;
         content = kind == Kind.PATCH ? written | kept.of(content) : written;
         return kind == Kind.DELETE ? 204 : existed ? 200 : 201;

@@ -3,7 +3,7 @@ package dev.switchback.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Versions;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class RetaggingTest {
     private static final List<Retagging> AT_EPOCH_5 = List.of(new Retagging(5, 100));
     private static final long WRITTEN = Story.content(2);
-    private static final Exchange WRITE = exchange(Kind.PUT, Exchange.ALWAYS, 10, 200, Versions.of(1, 1), WRITTEN);
+    private static final Exchange WRITE =
+            exchange(Kind.PUT, Exchange.ALWAYS, 10, 200, PackedVersions.of(1, 1), WRITTEN);
 
     @Test
     void onlyTheDeclaredEpochWithTheSameCounterAndContentIsExcused() {
@@ -46,8 +47,8 @@ class RetaggingTest {
     void aCounterThatBeginsAgainAfterADeleteIsNoRetagging() {
         List<Exchange> history = List.of(
                 WRITE,
-                exchange(Kind.DELETE, Exchange.ALWAYS, 50, 204, Versions.of(1, 2), 0),
-                exchange(Kind.PUT, Exchange.ALWAYS, 150, 201, Versions.of(5, 1), Story.content(3)),
+                exchange(Kind.DELETE, Exchange.ALWAYS, 50, 204, PackedVersions.of(1, 2), 0),
+                exchange(Kind.PUT, Exchange.ALWAYS, 150, 201, PackedVersions.of(5, 1), Story.content(3)),
                 read(5, 1, Story.content(3)));
 
         assertThat(Retagging.after(List.of(100L), history)).isEmpty();
@@ -59,11 +60,11 @@ class RetaggingTest {
     }
 
     private static Exchange read(long epoch, long counter, long content) {
-        return exchange(Kind.GET, Exchange.ALWAYS, 200, 200, Versions.of(epoch, counter), content);
+        return exchange(Kind.GET, Exchange.ALWAYS, 200, 200, PackedVersions.of(epoch, counter), content);
     }
 
     private static Exchange unmatched(long epoch, long sent) {
-        return exchange(Kind.PUT, Versions.of(epoch, 1), sent, 412, Versions.NONE, Story.content(3));
+        return exchange(Kind.PUT, PackedVersions.of(epoch, 1), sent, 412, PackedVersions.NONE, Story.content(3));
     }
 
     private static Exchange exchange(Kind kind, long condition, long sent, int status, long version, long content) {

@@ -4,9 +4,9 @@ import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Search;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,12 +79,12 @@ final class Story {
         }
 
         private Exchange exchange() {
-            long version = counter < 0 ? Versions.NONE : version(versionEpoch, counter);
+            long version = counter < 0 ? PackedVersions.NONE : version(versionEpoch, counter);
             return new Exchange(kind, KEY, condition, written, sent, sent, done, status, version, seen, epoch, layout);
         }
 
         private static long version(int epoch, long counter) {
-            return counter == 0 ? Versions.FIRST : Versions.of(epoch, counter);
+            return counter == 0 ? PackedVersions.FIRST : PackedVersions.of(epoch, counter);
         }
     }
 

@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ final class Bookings implements AutoCloseable {
     Bookings(Scenario scenario) {
         this.scenario = scenario;
         Cluster cluster = scenario.cluster;
-        cluster.shards().inParallel(1, (connection, shard, _) -> Shards.execute(connection, schema(shard)));
+        cluster.shards().inParallel(1, (connection, shard, _) -> DirectShards.execute(connection, schema(shard)));
         scenario.operator.run("adopt", cluster.file("bookings.yaml", """
                 dataset: bookings
                 store: main
@@ -98,7 +98,7 @@ final class Bookings implements AutoCloseable {
     }
 
     List<String> rowsIn(Side side) {
-        Shards shards = scenario.cluster.shards(side.store);
+        DirectShards shards = scenario.cluster.shards(side.store);
         List<String> rows = new ArrayList<>();
         for (int shard = 0; shard < shards.count(); shard++) {
             try (SqlSession session = new SqlSession(shards, shard)) {

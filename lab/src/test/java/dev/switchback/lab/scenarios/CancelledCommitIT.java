@@ -3,7 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -54,13 +54,13 @@ class CancelledCommitIT extends PortScenario {
                 List.of(statements).forEach(session::run);
             }
         });
-        Shards server = cluster.asSuperuser("main");
+        DirectShards server = cluster.asSuperuser("main");
         await("it waits for the standby", () -> call.isDone() || server.sum(CANCEL) > 0);
         assertThatThrownBy(call::join, "%s", List.of(statements)).cause().hasMessageStartingWith("08007");
     }
 
     private void configure(String... changes) {
-        Shards server = cluster.asSuperuser("main");
+        DirectShards server = cluster.asSuperuser("main");
         List.of(changes).forEach(change -> server.execute("ALTER SYSTEM " + change));
         server.execute("SELECT pg_reload_conf()");
     }

@@ -6,12 +6,12 @@ import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.SearchServer;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
@@ -68,16 +68,16 @@ final class Cluster implements AutoCloseable {
         return fleet;
     }
 
-    Shards shards() {
-        return Shards.of(fleet);
+    DirectShards shards() {
+        return DirectShards.of(fleet);
     }
 
-    Shards shards(String store) {
-        return new Shards(fleet.stores().get(store));
+    DirectShards shards(String store) {
+        return new DirectShards(fleet.stores().get(store));
     }
 
-    Shards asSuperuser(String store) {
-        return new Shards(Fleet.superuserUrls(folder()).get(store));
+    DirectShards asSuperuser(String store) {
+        return new DirectShards(Fleet.superuserUrls(folder()).get(store));
     }
 
     /** It lasts as long as the cluster, as the definition of a store that names it does. */
@@ -93,11 +93,11 @@ final class Cluster implements AutoCloseable {
     }
 
     Records router(int index, String dataset) {
-        return new Records(fleet.routers().get(index), dataset, Tokens.of(fleet));
+        return new Records(fleet.routers().get(index), dataset, FleetToken.of(fleet));
     }
 
     ApiClient client(List<String> nodes) {
-        return new ApiClient(nodes.stream().map(URI::create).toList(), Tokens.of(fleet));
+        return new ApiClient(nodes.stream().map(URI::create).toList(), FleetToken.of(fleet));
     }
 
     ClusterStatus status() {

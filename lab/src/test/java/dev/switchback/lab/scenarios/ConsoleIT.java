@@ -3,7 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.operator.Command;
@@ -39,7 +39,7 @@ class ConsoleIT extends QuillmarkScenario {
         sql.run(insert(ANN, PERIOD_TWICE));
         startLoad();
         start("--max-rate", "6");
-        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.signIn(FleetToken.of(cluster.fleet()));
         browser.awaitText("#steps .now", "Backfill");
         browser.awaitCount(".shards .slice.old", 32);
         browser.awaitCount("#chart path.median[d*='L']", 1);
@@ -102,7 +102,7 @@ class ConsoleIT extends QuillmarkScenario {
     @Test
     void aButtonActsOnlyOnWhatThePageShowed() {
         start("--wait");
-        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.signIn(FleetToken.of(cluster.fleet()));
 
         browser.click("#throttle");
         browser.type("[name=target_p99_millis]", "70");
@@ -154,7 +154,7 @@ class ConsoleIT extends QuillmarkScenario {
         browser.click("#pause");
         browser.awaitText("#outcome .good", "paused");
         browser.click("#sign-out");
-        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.signIn(FleetToken.of(cluster.fleet()));
         browser.awaitText("#title", "paused");
         assertThat(browser.text("#outcome")).isEmpty();
         browser.expectNoComplaints();

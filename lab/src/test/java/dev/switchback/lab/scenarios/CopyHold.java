@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 
 /** The copy's hold point on one shard: until this is closed, each chunk stops between its read and its claim. */
 final class CopyHold implements AutoCloseable {
@@ -8,7 +8,7 @@ final class CopyHold implements AutoCloseable {
 
     private final SqlSession session;
 
-    CopyHold(Shards shards, int shard, String dataset) {
+    CopyHold(DirectShards shards, int shard, String dataset) {
         session = new SqlSession(shards, shard);
         session.run("SELECT pg_advisory_lock(%d, %d)".formatted(HOLD_LOCKS, dataset.hashCode() & Integer.MAX_VALUE));
     }

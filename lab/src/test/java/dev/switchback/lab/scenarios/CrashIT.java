@@ -2,8 +2,8 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.lab.history.PackedVersions;
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -98,8 +98,8 @@ class CrashIT extends QuillmarkScenario {
         finish();
         expectPromisesKept(Layouts.NEW);
         assertThat(load.exchanges().stream()
-                        .filter(write -> write.acknowledgedWrite() && write.version() != Versions.NONE)
-                        .map(write -> write.key() + " at " + Versions.text(write.version())))
+                        .filter(write -> write.acknowledgedWrite() && write.version() != PackedVersions.NONE)
+                        .map(write -> write.key() + " at " + PackedVersions.text(write.version())))
                 .doesNotHaveDuplicates();
     }
 

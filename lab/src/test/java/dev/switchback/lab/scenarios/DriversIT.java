@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.switchback.lab.bank.Bank;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.PgBouncer;
 import dev.switchback.lab.data.Pgbench;
-import dev.switchback.lab.data.Shards;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class DriversIT extends PortScenario {
     @ValueSource(booleans = {false, true})
     void eachGoesThroughCutoverRollbackAndDetach(boolean behindPgBouncer) throws Exception {
         adopt(Bank.SCHEMA + MORE_SCHEMA, "{accounts: {record_key: [id]}, transfers: {record_key: [payee_id]}}");
-        Shards database = behindPgBouncer
+        DirectShards database = behindPgBouncer
                 ? closedAtTheEnd(PgBouncer.start(
                                 port().urls().getFirst(),
                                 "transaction",
@@ -65,7 +65,7 @@ class DriversIT extends PortScenario {
         assertThat(store(Side.OLD).sum(Bank.UNBALANCED)).isZero();
     }
 
-    private void startClients(Shards database, boolean ownSession) throws IOException {
+    private void startClients(DirectShards database, boolean ownSession) throws IOException {
         String url = database.urls().getFirst();
         startProgram("psycopg", Programs.pythonWithPsycopg(), SOURCES + "gifts.py", url, "" + ownSession);
         startProgram("node", Programs.find("node"), SOURCES + "gifts.js", url, "" + ownSession);

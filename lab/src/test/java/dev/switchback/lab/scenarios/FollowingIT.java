@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -271,7 +271,7 @@ class FollowingIT extends JdbcScenario {
             CompletableFuture<Void> running = inBackground(() -> assertState(
                     "57014",
                     () -> slow.execute("DO $$ BEGIN INSERT INTO notes VALUES (1); PERFORM pg_sleep(600); END $$")));
-            Shards server = store(authority());
+            DirectShards server = store(authority());
             await(
                     "it sleeps",
                     () -> server.sum(

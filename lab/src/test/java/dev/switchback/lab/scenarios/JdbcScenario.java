@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.load.FleetToken;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -48,7 +48,7 @@ abstract class JdbcScenario extends PortScenario {
     final Stream<DynamicTest> cases() {
         client = SwitchbackClient.builder()
                 .routers(cluster.fleet().routers().stream().map(URI::create).toList())
-                .token(Tokens.of(cluster.fleet()))
+                .token(FleetToken.of(cluster.fleet()))
                 .build();
         for (Side side : Side.values()) {
             cluster.asSuperuser(side.store).execute("GRANT pg_monitor TO switchback");
@@ -89,7 +89,7 @@ abstract class JdbcScenario extends PortScenario {
                 .build();
     }
 
-    static PGSimpleDataSource source(Shards database) {
+    static PGSimpleDataSource source(DirectShards database) {
         PGSimpleDataSource source = new PGSimpleDataSource();
         source.setUrl(database.jdbcUrl(0));
         return source;

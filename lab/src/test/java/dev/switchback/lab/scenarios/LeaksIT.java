@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.job.Operator;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.operator.Members;
 import java.io.IOException;
 import java.net.URI;
@@ -97,7 +97,7 @@ class LeaksIT extends SearchScenario {
 
         String password =
                 URI.create(cluster.shards().urls().getFirst()).getUserInfo().split(":", 2)[1];
-        assertThat(Stream.of(MARK, password, Tokens.of(fleet)).flatMap(planted -> leaks.where(planted).stream()))
+        assertThat(Stream.of(MARK, password, FleetToken.of(fleet)).flatMap(planted -> leaks.where(planted).stream()))
                 .isEmpty();
     }
 }

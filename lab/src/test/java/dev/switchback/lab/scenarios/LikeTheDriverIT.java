@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.io.ByteArrayInputStream;
 import java.sql.Blob;
 import java.sql.Connection;
@@ -30,7 +30,7 @@ class LikeTheDriverIT extends JdbcScenario {
             SELECT concat_ws('|', current_setting('search_path'), current_setting('application_name'), current_setting('TimeZone'),
                              current_user, nullif(current_setting('app.tenant', true), ''), current_setting('transaction_isolation'))""";
 
-    private Shards plain;
+    private DirectShards plain;
 
     private interface Step {
         Object on(Connection connection) throws SQLException;
@@ -48,7 +48,7 @@ class LikeTheDriverIT extends JdbcScenario {
     @BeforeEach
     void makeAPlainDatabase() {
         cluster.asSuperuser("main").execute("CREATE DATABASE plain OWNER switchback");
-        plain = new Shards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("[^/]*$", "plain")));
+        plain = new DirectShards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("[^/]*$", "plain")));
         plain.execute(NOTES + furniture());
     }
 
@@ -253,13 +253,13 @@ class LikeTheDriverIT extends JdbcScenario {
 
     @Case
     void aRoleOutlastsTheReplayOfTheSessionsUser() throws SQLException {
-        Shards superuser = cluster.asSuperuser("main");
+        DirectShards superuser = cluster.asSuperuser("main");
         String onPort = superuser
                 .urls()
                 .getFirst()
                 .replaceFirst("@.*", port().urls().getFirst().replaceFirst(".*@", "@"));
         assertThat(outcomes(
-                        wrapping(source(new Shards(List.of(onPort)))),
+                        wrapping(source(new DirectShards(List.of(onPort)))),
                         execute("RESET ROLE"),
                         execute("SET SESSION AUTHORIZATION pg_monitor"),
                         execute("SET ROLE pg_read_all_stats"),

@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import org.junit.jupiter.api.Test;
 
 /** The console on a move, whose way back needs two stores. */
@@ -12,7 +12,7 @@ class MoveConsoleIT extends MoveScenario {
         startWithAuthority(Side.NEW);
         Browser browser = closedAtTheEnd(new Browser());
         browser.open(cluster.fleet().controllers().getFirst() + "/#name=" + migration);
-        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.signIn(FleetToken.of(cluster.fleet()));
 
         for (Side victim : Side.values()) {
             browser.awaitText(".answer.good", "Roll back hands all traffic");

@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.data.LayoutStores;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -38,8 +38,8 @@ abstract class MoveScenario extends QuillmarkScenario {
     }
 
     @Override
-    Stores stores() {
-        return Stores.movingTo(cluster.fleet(), Side.NEW.store);
+    LayoutStores stores() {
+        return LayoutStores.movingTo(cluster.fleet(), Side.NEW.store);
     }
 
     final void startWithAuthority(Side side) {

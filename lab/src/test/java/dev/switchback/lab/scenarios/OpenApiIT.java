@@ -10,7 +10,7 @@ import dev.switchback.cli.files.DatasetFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
@@ -234,7 +234,7 @@ class OpenApiIT extends SearchScenario {
                                     method.getKey().toUpperCase(Locale.ROOT),
                                     HttpRequest.BodyPublishers.ofString(body));
                     if (!method.getValue().has("security")) {
-                        request.header("Authorization", "Bearer " + Tokens.of(cluster.fleet()));
+                        request.header("Authorization", "Bearer " + FleetToken.of(cluster.fleet()));
                     }
                     expectFit(resolved(method.getValue().path("requestBody")), "application/json", body);
                     Records.Reply reply = Records.send(headers.length == 0 ? request : request.headers(headers))

@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.data.LayoutStores;
 
 /** A scenario of a split or a move, in which an operator deals with failing machines. */
 abstract class OperationsScenario extends MoveScenario {
@@ -16,7 +16,7 @@ abstract class OperationsScenario extends MoveScenario {
     }
 
     @Override
-    final Stores stores() {
-        return moves ? super.stores() : Stores.one(cluster.fleet());
+    final LayoutStores stores() {
+        return moves ? super.stores() : LayoutStores.one(cluster.fleet());
     }
 }

@@ -2,8 +2,8 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Shards;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -18,7 +18,7 @@ class ParcelsIT extends Scenario {
 
     @Test
     void goesForwardBackAndOnToContractWithEveryRecordIntact() {
-        Shards shards = cluster.shards();
+        DirectShards shards = cluster.shards();
         shards.execute(Resources.example("parcels/schema.sql"));
         for (int shard = 0; shard < shards.count(); shard++) {
             session(shard)

@@ -3,7 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.List;
 
 /** A move from one server to another, under applications that use the routers' SQL port. */
@@ -38,13 +38,13 @@ abstract class PortScenario extends Scenario {
         run(authority.handoff);
     }
 
-    final Shards store(Side side) {
+    final DirectShards store(Side side) {
         return cluster.shards(side.store);
     }
 
     /** On the first router. */
-    final Shards port() {
-        return Shards.onPort(cluster.fleet(), cluster.fleet().sql().subList(0, 1), DATASET, 1);
+    final DirectShards port() {
+        return DirectShards.onPort(cluster.fleet(), cluster.fleet().sql().subList(0, 1), DATASET, 1);
     }
 
     final List<String> textsIn(Side side, String query) {

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.Load;
@@ -58,8 +58,8 @@ abstract class QuillmarkScenario extends Scenario {
     }
 
     /** Where the plan puts the layouts. */
-    Stores stores() {
-        return Stores.one(cluster.fleet());
+    LayoutStores stores() {
+        return LayoutStores.one(cluster.fleet());
     }
 
     final String planFile() {

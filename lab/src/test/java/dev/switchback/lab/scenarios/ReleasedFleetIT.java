@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
@@ -158,7 +158,7 @@ class ReleasedFleetIT {
         Fleet.up(folder, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
         for (Map.Entry<String, List<String>> store : Fleet.superuserUrls(folder).entrySet()) {
             for (int shard = 0; shard < store.getValue().size(); shard++) {
-                try (SqlSession session = new SqlSession(new Shards(store.getValue()), shard)) {
+                try (SqlSession session = new SqlSession(new DirectShards(store.getValue()), shard)) {
                     session.run(Files.readString(stored.getPath(store.getKey() + "-" + shard + ".sql")));
                 }
             }
@@ -196,7 +196,7 @@ class ReleasedFleetIT {
 
     private static long upgraded(Rig rig, int releasedFormat) {
         return Stream.of("main", "leave")
-                .mapToLong(store -> Shards.of(rig.fleet(), store)
+                .mapToLong(store -> DirectShards.of(rig.fleet(), store)
                         .sum(
                                 "SELECT count(*) FILTER (WHERE (obj_description(oid, 'pg_namespace')::json ->> 'format')::integer > "
                                         + releasedFormat + ") FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
@@ -214,7 +214,7 @@ class ReleasedFleetIT {
     }
 
     private static Records records(Rig rig, String dataset) {
-        return new Records(rig.fleet().routers().getFirst(), dataset, Tokens.of(rig.fleet()));
+        return new Records(rig.fleet().routers().getFirst(), dataset, FleetToken.of(rig.fleet()));
     }
 
     /** Two runs on one machine take turns. */

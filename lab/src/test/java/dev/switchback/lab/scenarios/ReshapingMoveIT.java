@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,8 +16,8 @@ class ReshapingMoveIT extends MoveScenario {
     }
 
     @Override
-    Stores stores() {
-        return Stores.splittingTo(cluster.fleet(), Side.NEW.store);
+    LayoutStores stores() {
+        return LayoutStores.splittingTo(cluster.fleet(), Side.NEW.store);
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
@@ -76,11 +76,11 @@ class ReshardIT extends MoveScenario {
         letWritesThrough();
         list(step);
         load.checkpoint(layouts);
-        Shards shards = cluster.shards(Side.NEW.store);
+        DirectShards shards = cluster.shards(Side.NEW.store);
         assertThat(shards.inParallel(
                         1,
-                        (connection, shard, _) ->
-                                Shards.number(connection, "SELECT count(*) FROM employees WHERE id % 5 <> ?", shard)))
+                        (connection, shard, _) -> DirectShards.number(
+                                connection, "SELECT count(*) FROM employees WHERE id % 5 <> ?", shard)))
                 .as("rows on the wrong shard when %s", step)
                 .containsOnly(0L);
     }

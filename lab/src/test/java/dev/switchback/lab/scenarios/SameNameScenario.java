@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.function.LongSupplier;
 
 /** A migration under an application that knows nothing of it, and has one database. */
@@ -8,7 +8,7 @@ abstract class SameNameScenario extends Scenario {
     static final String STORE = "other";
     private static final int TRANSACTIONS_A_STEP = 20;
 
-    final Shards database() {
+    final DirectShards database() {
         return cluster.shards(STORE);
     }
 

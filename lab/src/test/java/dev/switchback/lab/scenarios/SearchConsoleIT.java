@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +14,7 @@ class SearchConsoleIT extends SearchScenario {
         start("--wait");
         Browser browser = closedAtTheEnd(new Browser());
         browser.open(cluster.fleet().controllers().getFirst());
-        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.signIn(FleetToken.of(cluster.fleet()));
         visit(browser, first, "contracted");
         visit(browser, INDEX, "serving");
         assertThat(browser.text("#actions button")).isEqualTo("Pause\nThrottle…\nVerify");

@@ -3,8 +3,8 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,8 +28,8 @@ class SearchMoveIT extends SearchScenario {
     }
 
     @Override
-    Stores stores() {
-        return Stores.movingTo(cluster.fleet(), Side.NEW.store);
+    LayoutStores stores() {
+        return LayoutStores.movingTo(cluster.fleet(), Side.NEW.store);
     }
 
     @Test
@@ -59,7 +59,8 @@ class SearchMoveIT extends SearchScenario {
         buildIndex();
         start("--wait");
         run("cutover");
-        try (SqlSession port = new SqlSession(Shards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS))) {
+        try (SqlSession port =
+                new SqlSession(DirectShards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS))) {
             port.run(insert(ANN, "[]") + "; UPDATE employees SET name = 'by SQL' WHERE id = " + ANN);
         }
         cluster.kill("other-0", "other-1", "other-2");
@@ -128,8 +129,8 @@ class SearchMoveIT extends SearchScenario {
     @Test
     void thePortAcknowledgesWritesOfAShardThatTheMoveHasYetToReach() {
         buildIndex();
-        SqlSession port =
-                closedAtTheEnd(new SqlSession(Shards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS)));
+        SqlSession port = closedAtTheEnd(
+                new SqlSession(DirectShards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS)));
         SqlSession hold = session((int) (ANN % Cluster.SHARDS));
         hold.run("BEGIN; LOCK employees IN ROW EXCLUSIVE MODE");
         start();

@@ -15,7 +15,7 @@ import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.job.Rig;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.node.Channel;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.Json;
@@ -101,7 +101,7 @@ class SecurityIT {
 
     private void start() throws Exception {
         fleet = new SecureFleet(rig.fleetFolder(), certificates);
-        secrets.put("owner", Tokens.of(rig.fleet()));
+        secrets.put("owner", FleetToken.of(rig.fleet()));
         secrets.put("next", "the-next-token-of-the-cluster");
         for (String node : NODES) {
             fleet.launch(node, "--second-token-file", tokenFile("next"));

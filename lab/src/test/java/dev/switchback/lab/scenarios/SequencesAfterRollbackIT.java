@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SequencesAfterRollbackIT extends MoveScenario {
     @Test
     void noIdIsGivenTwiceThoughTheHighestShardHoldsALowOneAndMissedTheLastInserts() {
-        cluster.shards().inParallel(1, (connection, shard, _) -> Shards.execute(connection, schema(shard)));
+        cluster.shards().inParallel(1, (connection, shard, _) -> DirectShards.execute(connection, schema(shard)));
         operator.run("adopt", cluster.file("notes.yaml", """
                 dataset: notes
                 store: main

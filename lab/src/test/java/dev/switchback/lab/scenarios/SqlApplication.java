@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ final class SqlApplication implements AutoCloseable {
     private volatile boolean stopped;
 
     /** {@code statement} gets a number that is never used again, and that modulo the shards is the shard's own. */
-    SqlApplication(Shards shards, LongFunction<String> statement) {
+    SqlApplication(DirectShards shards, LongFunction<String> statement) {
         for (int i = 0; i < CONNECTIONS; i++) {
             int first = i;
             connections.add(Scenario.inBackground(() -> {

@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,7 +24,7 @@ final class SqlSession implements AutoCloseable {
     private final Connection connection;
     private String pid;
 
-    SqlSession(Shards shards, int shard) {
+    SqlSession(DirectShards shards, int shard) {
         try {
             connection = shards.connect(shard);
         } catch (SQLException e) {

@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.util.List;
 
 /** Makes one of a fleet's servers a streaming standby of another, and promotes it. */
@@ -59,7 +59,7 @@ record Standby(Cluster cluster, String name, String primary) {
     }
 
     /** Only the first shard of each store takes part. */
-    private Shards superuser(String server) {
+    private DirectShards superuser(String server) {
         return cluster.asSuperuser(server.replaceFirst("-0$", ""));
     }
 }

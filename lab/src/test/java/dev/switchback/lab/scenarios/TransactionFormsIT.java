@@ -2,7 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.scenarios.TransactionForms.Form;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -23,13 +23,13 @@ class TransactionFormsIT extends PortScenario {
     private static final String ROWS = "SELECT t::text FROM notes t ORDER BY id";
 
     private final SoftAssertions softly = new SoftAssertions();
-    private Shards plain;
+    private DirectShards plain;
     private int lastId;
 
     @Test
     void everyFormOfATransactionInEveryMode() throws Exception {
         cluster.asSuperuser("main").execute("CREATE DATABASE plain OWNER switchback");
-        plain = new Shards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("[^/]*$", "plain")));
+        plain = new DirectShards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("[^/]*$", "plain")));
         plain.execute(NOTES + BESIDE_THEM);
         adopt(NOTES + BESIDE_THEM, "{notes: {record_key: [id]}}");
         playAll("with no move", Side.OLD);
@@ -76,7 +76,7 @@ class TransactionFormsIT extends PortScenario {
         }
     }
 
-    private static List<String> play(Form form, Shards database) throws IOException, SQLException {
+    private static List<String> play(Form form, DirectShards database) throws IOException, SQLException {
         try (WireSession session = new WireSession(database)) {
             List<String> replies = new ArrayList<>();
             for (WireSession.Step step : form.steps()) {

@@ -2,8 +2,8 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.Pgbench;
-import dev.switchback.lab.data.Shards;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,7 @@ class WholeDatabaseIT extends PortScenario {
                 .containsOnly(store(Side.OLD).sum("SELECT sum(delta) FROM pgbench_history"));
     }
 
-    private Pgbench pgbench(Shards database, String... options) {
+    private Pgbench pgbench(DirectShards database, String... options) {
         return closedAtTheEnd(Pgbench.start(Pgbench.program(cluster.asSuperuser(Side.OLD.store)), database, options));
     }
 }

@@ -1,6 +1,6 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.DirectShards;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -55,7 +55,7 @@ public final class WireSession implements AutoCloseable {
     private final Connection login;
     private final Socket socket;
 
-    WireSession(Shards database) throws SQLException, IOException {
+    WireSession(DirectShards database) throws SQLException, IOException {
         login = database.connect(0, "?sslmode=disable&socketFactory=" + Sockets.class.getName());
         socket = Sockets.LAST.get();
         socket.setSoTimeout((int) Scenario.PATIENCE.toMillis());

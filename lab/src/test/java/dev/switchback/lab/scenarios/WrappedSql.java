@@ -4,8 +4,8 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
 import dev.switchback.fleet.FleetInfo;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.load.FleetToken;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,7 +29,7 @@ final class WrappedSql implements AutoCloseable {
     WrappedSql(Cluster cluster, List<String> routers, String dataset, Side... sides) {
         SwitchbackClient client = SwitchbackClient.builder()
                 .routers(routers.stream().map(URI::create).toList())
-                .token(Tokens.of(cluster.fleet()))
+                .token(FleetToken.of(cluster.fleet()))
                 .build();
         SwitchbackDataSource.Builder builder = SwitchbackDataSource.builder(client, dataset);
         List<DataSource> parts = pools(cluster, routers, dataset, sides.length == 1 ? "." + sides[0].store : "");
@@ -85,8 +85,8 @@ final class WrappedSql implements AutoCloseable {
         List<String> ports = routers.stream()
                 .map(router -> fleet.sql().get(fleet.routers().indexOf(router)))
                 .toList();
-        Shards port =
-                new Shards(Shards.onPort(fleet, ports, dataset, Shards.links(fleet, Side.NEW.store)).urls().stream()
+        DirectShards port = new DirectShards(
+                DirectShards.onPort(fleet, ports, dataset, DirectShards.links(fleet, Side.NEW.store)).urls().stream()
                         .map(url -> url + pin)
                         .toList());
         IntStream.range(0, port.count()).forEach(part -> pools.add(port.pool(part, POOL_SIZE)));

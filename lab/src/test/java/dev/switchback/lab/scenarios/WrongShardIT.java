@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.client.SwitchbackClient;
 import dev.switchback.client.SwitchbackDataSource;
-import dev.switchback.lab.data.Shards;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.net.URI;
 import java.sql.Connection;
@@ -77,9 +77,9 @@ class WrongShardIT extends OperationsScenario {
         }
         SwitchbackClient client = SwitchbackClient.builder()
                 .routers(cluster.fleet().routers().stream().map(URI::create).toList())
-                .token(Tokens.of(cluster.fleet()))
+                .token(FleetToken.of(cluster.fleet()))
                 .build();
-        Shards port = Shards.onPort(cluster.fleet(), DATASET, Cluster.SHARDS);
+        DirectShards port = DirectShards.onPort(cluster.fleet(), DATASET, Cluster.SHARDS);
         List<DataSource> pools = List.of(closedAtTheEnd(port.pool(0, 1)), closedAtTheEnd(port.pool(1, 1)));
         SwitchbackDataSource swapped = SwitchbackDataSource.builder(client, DATASET)
                 .store("main", pools.reversed())

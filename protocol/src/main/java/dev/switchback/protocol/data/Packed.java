@@ -26,7 +26,7 @@ public final class Packed {
     private Packed() {}
 
     public static byte[] bytes(DataRequest request) {
-        Fields.Writer out = new Fields.Writer()
+        WireFields.Writer out = new WireFields.Writer()
                 .text(request.dataset())
                 .small(request.shard())
                 .small(request.operations().size());
@@ -42,15 +42,15 @@ public final class Packed {
     }
 
     public static DataRequest request(byte[] bytes) {
-        return Fields.read(
+        return WireFields.read(
                 bytes,
                 in -> new DataRequest(in.text(), in.small(), in.list(Packed::operation), new LayoutId(in.number())));
     }
 
-    private static Operation operation(Fields.Reader in) {
+    private static Operation operation(WireFields.Reader in) {
         return new Operation(
                 KINDS[in.small()],
-                in.list(Fields.Reader::text),
+                in.list(WireFields.Reader::text),
                 new Epoch(in.number()),
                 in.textOrNull(),
                 in.textsOrNull(),
@@ -58,7 +58,7 @@ public final class Packed {
     }
 
     public static byte[] bytes(DataReply reply) {
-        Fields.Writer out = new Fields.Writer();
+        WireFields.Writer out = new WireFields.Writer();
         if (reply instanceof DataReply.Served served) {
             out.small(SERVED).small(served.results().size());
             for (RecordResult result : served.results()) {
@@ -93,7 +93,7 @@ public final class Packed {
     }
 
     public static DataReply reply(byte[] bytes) {
-        return Fields.read(bytes, in -> switch (in.small()) {
+        return WireFields.read(bytes, in -> switch (in.small()) {
             case SERVED -> new DataReply.Served(in.list(Packed::result));
             case STALE -> new DataReply.Stale(in.list(Packed::route));
             case FAILED ->
@@ -103,7 +103,7 @@ public final class Packed {
         });
     }
 
-    private static RecordResult result(Fields.Reader in) {
+    private static RecordResult result(WireFields.Reader in) {
         return new RecordResult(
                 OUTCOMES[in.small()],
                 in.textsOrNull(),
@@ -111,11 +111,11 @@ public final class Packed {
                 in.textOrNull());
     }
 
-    private static Route route(Fields.Reader in) {
+    private static Route route(WireFields.Reader in) {
         return new Route(new Epoch(in.number()), new LayoutId(in.number()));
     }
 
-    private static Blocker blocker(Fields.Reader in) {
-        return new Blocker(in.text(), in.text(), in.list(Fields.Reader::text), in.text());
+    private static Blocker blocker(WireFields.Reader in) {
+        return new Blocker(in.text(), in.text(), in.list(WireFields.Reader::text), in.text());
     }
 }

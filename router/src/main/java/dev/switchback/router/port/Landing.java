@@ -30,14 +30,14 @@ final class Landing implements Entry.Sealed {
     private static final int PREPARE_AS = 4;
     private static final int PARCEL = 5;
 
-    private final Cluster cluster;
+    private final PortFleet cluster;
     private final String dataset;
     private final int link;
     private final Sealed transaction;
     private final @Nullable String prepareAs;
     private volatile @Nullable String doubt;
 
-    private Landing(Cluster cluster, String dataset, List<byte @Nullable []> row, byte[] parcel) {
+    private Landing(PortFleet cluster, String dataset, List<byte @Nullable []> row, byte[] parcel) {
         this.cluster = cluster;
         this.dataset = dataset;
         this.link = Integer.parseInt(text(row, LINK));
@@ -50,7 +50,7 @@ final class Landing implements Entry.Sealed {
     }
 
     /** Null if the seal found nothing to land. */
-    static @Nullable Landing of(Cluster cluster, String dataset, List<byte @Nullable []> row) {
+    static @Nullable Landing of(PortFleet cluster, String dataset, List<byte @Nullable []> row) {
         byte[] parcel = row.get(PARCEL);
         return parcel == null ? null : new Landing(cluster, dataset, row, parcel);
     }

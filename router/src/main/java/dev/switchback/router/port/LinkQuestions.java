@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The questions about a link that are the same for all of its sessions. None of them fails. */
 final class LinkQuestions {
-    private final Cluster cluster;
+    private final PortFleet cluster;
     private final SharedCalls<Boolean> calls = new SharedCalls<>();
     private final Map<PortRequest, CompletableFuture<?>> looks = new ConcurrentHashMap<>();
     private final Map<LinkOf, Pass> passes = new ConcurrentHashMap<>();
@@ -19,11 +19,11 @@ final class LinkQuestions {
     /** A new store that is built again has another. */
     private record Pass(String digest, String secret) {}
 
-    LinkQuestions(Cluster cluster) {
+    LinkQuestions(PortFleet cluster) {
         this.cluster = cluster;
     }
 
-    CompletableFuture<Boolean> vouch(String dataset, Admission.LinkState link) {
+    CompletableFuture<Boolean> vouch(String dataset, GateEntry.LinkState link) {
         PortRequest request = new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Vouch());
         return calls.call(request, () -> cluster.ask(request).handle((reply, _) -> reply instanceof DataReply.Served));
     }
@@ -39,7 +39,7 @@ final class LinkQuestions {
 
     /** Null until an agent has given it, which this asks one to do. */
     @Nullable
-    String pass(String dataset, Admission.LinkState link, @Nullable String digest) {
+    String pass(String dataset, GateEntry.LinkState link, @Nullable String digest) {
         Pass known = passes.get(new LinkOf(dataset, link.link()));
         if (known != null && known.digest().equals(digest)) {
             return known.secret();

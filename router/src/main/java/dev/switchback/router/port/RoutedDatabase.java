@@ -90,21 +90,21 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
 
     @Override
     public @Nullable Entry entered(Destination store, List<@Nullable String> row) {
-        Admission admission = Json.read(Objects.requireNonNull(row.get(0)), Admission.class);
+        GateEntry admission = Json.read(Objects.requireNonNull(row.get(0)), GateEntry.class);
         shared.destinations().learnTypes(store.server(), Objects.requireNonNull(row.get(1)));
         if (!admission.moving()) {
             return new RoutedEntry(dataset(), admission, List.of(), "", shared);
         }
         DatasetRoutes routes = routesIn(shared.cluster().routes());
-        List<Admission.LinkState> links = ownLinks(routes, admission);
+        List<GateEntry.LinkState> links = ownLinks(routes, admission);
         if (links.isEmpty()) {
             return null;
         }
-        if (!links.stream().allMatch(Admission.LinkState::open) && !(name.store() != null && admission.old())) {
+        if (!links.stream().allMatch(GateEntry.LinkState::open) && !(name.store() != null && admission.old())) {
             refuseIfLasting(routes, store);
             return null;
         }
-        List<Admission.LinkState> mirrored =
+        List<GateEntry.LinkState> mirrored =
                 links.stream().filter(link -> !link.alone()).toList();
         String pass = admission.old() || mirrored.isEmpty()
                 ? ""
@@ -113,12 +113,12 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     }
 
     /** None if one is not valid. Routes that know of no move, as just before and after one, can only mean all of the server's. */
-    private List<Admission.LinkState> ownLinks(DatasetRoutes routes, Admission admission) {
+    private List<GateEntry.LinkState> ownLinks(DatasetRoutes routes, GateEntry admission) {
         if (routes.slicing().target() == null) {
             return admission.links();
         }
         List<Integer> wanted = links(routes);
-        List<Admission.LinkState> found = admission.links().stream()
+        List<GateEntry.LinkState> found = admission.links().stream()
                 .filter(link -> wanted.contains(link.link()))
                 .toList();
         return found.size() == wanted.size() ? found : List.of();

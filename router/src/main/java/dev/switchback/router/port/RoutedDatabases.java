@@ -14,10 +14,10 @@ public final class RoutedDatabases implements Databases {
     private final Shared shared;
 
     /** What all of a router's sessions have in common. */
-    record Shared(Cluster cluster, Destinations destinations, Settlements settlements, LinkQuestions questions) {}
+    record Shared(PortFleet cluster, Destinations destinations, Settlements settlements, LinkQuestions questions) {}
 
     /** @param environment for libpq's variables of TLS */
-    public RoutedDatabases(Cluster cluster, Map<String, String> environment) {
+    public RoutedDatabases(PortFleet cluster, Map<String, String> environment) {
         this.shared = new Shared(
                 cluster, new Destinations(environment), new Settlements(cluster), new LinkQuestions(cluster));
     }

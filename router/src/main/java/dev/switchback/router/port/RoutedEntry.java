@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A session's standing in the store that it has entered. */
 final class RoutedEntry implements Entry {
     private final String dataset;
-    private final Admission admission;
-    private final List<Admission.LinkState> mirrored;
+    private final GateEntry admission;
+    private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
     private final String outwaitOrphansSql;
@@ -23,8 +23,8 @@ final class RoutedEntry implements Entry {
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
             String dataset,
-            Admission admission,
-            List<Admission.LinkState> mirrored,
+            GateEntry admission,
+            List<GateEntry.LinkState> mirrored,
             String pass,
             RoutedDatabases.Shared shared) {
         this.dataset = dataset;
@@ -32,7 +32,7 @@ final class RoutedEntry implements Entry {
         this.mirrored = mirrored;
         this.shared = shared;
         StoreCalls calls = new StoreCalls(dataset);
-        List<Integer> links = mirrored.stream().map(Admission.LinkState::link).toList();
+        List<Integer> links = mirrored.stream().map(GateEntry.LinkState::link).toList();
         this.unsettledSql = calls.unsettled(links);
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();

@@ -26,7 +26,7 @@ final class Settlements {
     /** SQL that writes faster than the other store takes it makes a backlog with no end. */
     private static final Duration BACKLOG_WAIT = Duration.ofMinutes(10);
 
-    private final Cluster cluster;
+    private final PortFleet cluster;
     private final SharedCalls<Void> calls = new SharedCalls<>();
 
     /** Why each link's last settle has failed. */
@@ -37,7 +37,7 @@ final class Settlements {
 
     private record Wait(String dataset, LayoutId layout, SqlTicket.Part part, boolean forWrites, boolean probe) {}
 
-    Settlements(Cluster cluster) {
+    Settlements(PortFleet cluster) {
         this.cluster = cluster;
     }
 

@@ -200,7 +200,7 @@ final class Carried {
     void restore(Upstream next, Restored then) {
         String held = anchorUnasked();
         if (held != null) {
-            then.accept(Errors.cannotFollow(held));
+            then.accept(PortErrors.cannotFollow(held));
         } else if (hasRun) {
             // Only the next server's functions can tell what the last one's may have done.
             Answer bodies = askRoutines(next);
@@ -224,7 +224,8 @@ final class Carried {
         next.whenQuiet(() -> then.accept(made.entrySet().stream()
                 .filter(each -> !each.getValue().succeeded())
                 .findFirst()
-                .map(refused -> Errors.cannotFollow("a value of " + refused.getKey() + " that the next server refuses"))
+                .map(refused ->
+                        PortErrors.cannotFollow("a value of " + refused.getKey() + " that the next server refuses"))
                 .orElse(null)));
     }
 }

@@ -106,8 +106,8 @@ final class Clearance {
                 : entry.settleReads().thenApply(_ -> true);
         loop.await(
                 call,
-                granted -> answer(covered, granted ? null : Errors.NOT_VOUCHED),
-                failure -> answer(covered, Errors.of(failure)));
+                granted -> answer(covered, granted ? null : PortErrors.NOT_VOUCHED),
+                failure -> answer(covered, PortErrors.of(failure)));
     }
 
     private void answer(long covered, @Nullable Diagnostic failure) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a client's messages and passes on the server's replies, one request at a time: a simple query, or all up to a Sync. */
 final class Conversation implements Transactions.Host {
-    private final Seat seat;
-    private final Inbox inbox;
+    private final ServerSeat seat;
+    private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
     private final Carried carried;
@@ -123,7 +123,7 @@ final class Conversation implements Transactions.Host {
         if (!paused && !inbox.isMidMessage() && !replies.isMidMessage()) {
             transactions.refuseUncleared(transaction, refusal, this::resume);
         } else if (!paused || copying || replies.isFull()) {
-            close(transaction.stage == Stage.OPEN ? refusal : Errors.unknownOutcome(refusal.message()));
+            close(transaction.stage == Stage.OPEN ? refusal : PortErrors.unknownOutcome(refusal.message()));
         }
     }
 
@@ -243,7 +243,7 @@ final class Conversation implements Transactions.Host {
         } else if (!worksInFailedBlock
                 && (transactions.block().hasFailed() || (isOurs && server != null && server.hasFailed()))) {
             accept(message, false);
-            transactions.refuse(Errors.IN_FAILED_BLOCK);
+            transactions.refuse(PortErrors.IN_FAILED_BLOCK);
         } else if (message.piece() != null && transactions.takesModes(statement)) {
             accept(message, false);
             prepared.note(message, statement, false);
@@ -365,7 +365,7 @@ final class Conversation implements Transactions.Host {
 
     @Override
     public void report(Diagnostic error) {
-        if (error.is(Errors.NOT_AUTHORITY) || error.is(SqlState.SERIALIZATION_FAILURE)) {
+        if (error.is(PortErrors.NOT_AUTHORITY) || error.is(SqlState.SERIALIZATION_FAILURE)) {
             seat.forgetEntry(false);
         }
         replies.fail(error);

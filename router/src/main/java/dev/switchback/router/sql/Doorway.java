@@ -20,11 +20,11 @@ final class Doorway extends ChannelInitializer<Channel> {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int MOST_WAITING = 512;
 
-    private final Sessions sessions;
+    private final ClientSessions sessions;
     private final @Nullable SslContext tls;
     private final SequencedMap<Channel, Future<?>> waiting = new LinkedHashMap<>();
 
-    Doorway(Sessions sessions, @Nullable SslContext tls) {
+    Doorway(ClientSessions sessions, @Nullable SslContext tls) {
         this.sessions = sessions;
         this.tls = tls;
     }

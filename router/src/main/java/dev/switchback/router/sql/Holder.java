@@ -22,12 +22,12 @@ final class Holder {
     private final Loop loop;
     private final Transaction transaction;
     private final Upstream server;
-    private final Ending ending;
+    private final TransactionEnd ending;
 
     /** The session's role, while it has taken that of a transaction which it prepared. */
     private @Nullable String roleToRestore;
 
-    Holder(Loop loop, Transaction transaction, Ending ending) {
+    Holder(Loop loop, Transaction transaction, TransactionEnd ending) {
         this.loop = loop;
         this.transaction = transaction;
         this.server = transaction.server;
@@ -84,7 +84,7 @@ final class Holder {
             if (!prepared.succeeded()) {
                 ending.refuse(Optional.ofNullable(prepared.failure())
                         .or(() -> Optional.ofNullable(preparer.failure()))
-                        .orElse(Errors.STORE_LOST));
+                        .orElse(PortErrors.STORE_LOST));
                 return;
             }
             if (!preparer.text().equals(user.text())) {
@@ -107,7 +107,7 @@ final class Holder {
     /** The session's end makes the transaction an orphan. That comes first, so that the client's next read waits for the resolver. */
     private void letGo(Throwable silence) {
         if (!transaction.isGivenUp()) {
-            server.hangUp(new Upstream.Loss(Errors.of(silence), false), HANG_UP_PATIENCE);
+            server.hangUp(new Upstream.Loss(PortErrors.of(silence), false), HANG_UP_PATIENCE);
         }
     }
 
@@ -116,7 +116,7 @@ final class Holder {
             return;
         }
         String name = sealed.prepareAs();
-        String verb = refusal.isEmpty() ? Ending.COMMIT : Ending.ROLLBACK;
+        String verb = refusal.isEmpty() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK;
         Answer finished;
         if (name != null) {
             finished = server.run(verb + " PREPARED '" + name + "'");
@@ -135,7 +135,7 @@ final class Holder {
             if (!isDone || server.status() != Backend.IDLE) {
                 ending.closeUnknown(failure == null ? "the new store did not finish it" : failure.message());
             } else if (refusal.isPresent()) {
-                ending.report(Errors.of(refusal.get()));
+                ending.report(PortErrors.of(refusal.get()));
                 ending.ended(null);
             } else {
                 committed(sealed);
@@ -163,8 +163,8 @@ final class Holder {
         transaction.clearance.noteAllCleared();
         String doubt = sealed.doubt();
         if (doubt != null) {
-            ending.report(Errors.unknownOutcome(doubt));
+            ending.report(PortErrors.unknownOutcome(doubt));
         }
-        ending.ended(Ending.COMMIT);
+        ending.ended(TransactionEnd.COMMIT);
     }
 }

@@ -16,7 +16,7 @@ final class Opening {
     static void outwaitOrphans(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
         server.run(Slot.BEGIN_APART, "BEGIN ISOLATION LEVEL READ COMMITTED").onFailure(failed);
         server.run(Slot.ORPHANS, entry.outwaitOrphansSql()).onFailure(failed);
-        server.run(Slot.COMMIT, Ending.COMMIT).onFailure(failed);
+        server.run(Slot.COMMIT, TransactionEnd.COMMIT).onFailure(failed);
     }
 
     static void send(Block block, Kind first, Upstream server, Entry entry, Consumer<Diagnostic> failed) {

@@ -45,9 +45,9 @@ public final class SqlPort {
 
     private final EventLoopGroup loops;
     private final Channel listener;
-    private final Sessions sessions;
+    private final ClientSessions sessions;
 
-    private SqlPort(EventLoopGroup loops, Channel listener, Sessions sessions) {
+    private SqlPort(EventLoopGroup loops, Channel listener, ClientSessions sessions) {
         this.loops = loops;
         this.listener = listener;
         this.sessions = sessions;
@@ -60,7 +60,8 @@ public final class SqlPort {
             Room room,
             Roster roster,
             MeterRegistry registry) {
-        Sessions sessions = new Sessions(databases, options.passwords(), room, roster, new SqlMetrics(registry));
+        ClientSessions sessions =
+                new ClientSessions(databases, options.passwords(), room, roster, new SqlMetrics(registry));
         Doorway doorway = new Doorway(sessions, tls == null ? null : serving(tls));
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
                 EVENT_LOOPS, new DefaultThreadFactory("sql", true), NioIoHandler.newFactory());
@@ -80,7 +81,7 @@ public final class SqlPort {
                     "cannot take SQL on " + options.listen() + ": "
                             + bound.cause().getMessage());
         }
-        databases.watch(() -> sessions.all().forEach(Session::routesChanged));
+        databases.watch(() -> sessions.all().forEach(ClientSession::routesChanged));
         Gauge.builder("switchback.router.sql.sessions", () -> sessions.all().size())
                 .register(registry);
         return new SqlPort(loops, bound.channel(), sessions);
@@ -124,7 +125,7 @@ public final class SqlPort {
      * @return why they cannot; empty if they can, or if none is open
      */
     public CompletableFuture<Optional<String>> tryLogin(String role, String database, Destination other) {
-        List<Session> alike = sessions.all().stream()
+        List<ClientSession> alike = sessions.all().stream()
                 .filter(session -> session.facts()
                         .filter(facts ->
                                 facts.role().equals(role) && facts.database().equals(database))
@@ -156,7 +157,7 @@ public final class SqlPort {
         stop();
         try {
             awaitSessions(patience);
-            sessions.all().forEach(Session::cut);
+            sessions.all().forEach(ClientSession::cut);
             awaitSessions(LAST_WORDS_PATIENCE);
         } finally {
             var _ = loops.shutdownGracefully(0, LAST_WORDS_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);

@@ -40,7 +40,7 @@ final class StandIn {
                     case BEGIN -> transactions.begin(statement);
                     case COMMIT, ROLLBACK -> transactions.end(statement.kind() == Kind.COMMIT);
                     case DEALLOCATE -> inTurn(() -> replies.complete("DEALLOCATE"), undo);
-                    default -> transactions.refuse(Errors.UNSUPPORTED_ENDING);
+                    default -> transactions.refuse(PortErrors.UNSUPPORTED_ENDING);
                 }
             }
         }

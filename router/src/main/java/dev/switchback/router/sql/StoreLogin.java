@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 /** Logs one session in to stores, with its client's own role and password. */
 final class StoreLogin {
     private final Loop loop;
-    private final Memory memory;
+    private final SessionMemory memory;
     private final Endpoints endpoints;
     private final Credentials credentials;
     private final String dataset;
 
-    StoreLogin(Loop loop, Memory memory, Endpoints endpoints, Credentials credentials, String dataset) {
+    StoreLogin(Loop loop, SessionMemory memory, Endpoints endpoints, Credentials credentials, String dataset) {
         this.loop = loop;
         this.memory = memory;
         this.endpoints = endpoints;
@@ -80,7 +80,7 @@ final class StoreLogin {
                 loop.run(() -> {
                     if ("on".equals(server.parameters().get("in_hot_standby"))) {
                         server.drop();
-                        failed(hosts, Errors.of(SqlState.CANNOT_CONNECT_NOW, store.name() + " is a standby"));
+                        failed(hosts, PortErrors.of(SqlState.CANNOT_CONNECT_NOW, store.name() + " is a standby"));
                     } else {
                         then.accept(server);
                     }
@@ -91,7 +91,7 @@ final class StoreLogin {
         private Diagnostic why(Throwable cause) {
             return cause instanceof WireException refused
                     ? refused.diagnostic()
-                    : Errors.of(
+                    : PortErrors.of(
                             SqlState.CONNECTION_FAILURE, store.name() + " cannot be reached: " + cause.getMessage());
         }
 

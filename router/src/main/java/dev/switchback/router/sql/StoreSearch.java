@@ -98,7 +98,7 @@ final class StoreSearch {
             return;
         }
         if (System.nanoTime() - deadline > 0) {
-            fail(Errors.of(
+            fail(PortErrors.of(
                     SqlState.CANNOT_CONNECT_NOW,
                     "no store has opened within " + PATIENCE.toSeconds() + " s: " + obstacle));
             return;
@@ -133,7 +133,7 @@ final class StoreSearch {
                 enter(store, open);
             }
         } catch (SqlRefusal refusal) {
-            fail(Errors.of(refusal));
+            fail(PortErrors.of(refusal));
         }
     }
 
@@ -178,7 +178,7 @@ final class StoreSearch {
                     succeed(new Found(store, server, entry, started.text(), process.text()));
                 }
             } catch (SqlRefusal refusal) {
-                fail(Errors.of(refusal));
+                fail(PortErrors.of(refusal));
             }
         });
         server.flush();

@@ -71,7 +71,8 @@ final class Transaction {
         standbysMayLackIt |= notice.routine().equals("SyncRepWaitForLSN");
         if (notice.is(WROTE) && !notes.contains(notice.message())) {
             if (notes.size() == MOST_NOTES || notice.message().length() > MOST_NOTES) {
-                throw Errors.ending(SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction raised " + WROTE + " too often");
+                throw PortErrors.ending(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction raised " + WROTE + " too often");
             }
             notes.add(notice.message());
         }

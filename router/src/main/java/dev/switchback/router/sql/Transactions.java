@@ -33,8 +33,8 @@ final class Transactions {
     }
 
     private final Loop loop;
-    private final Seat seat;
-    private final Inbox inbox;
+    private final ServerSeat seat;
+    private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
     private final Carried carried;
@@ -204,7 +204,7 @@ final class Transactions {
         server.whenQuiet(() -> {
             prepared.rewind(server);
             if (server.status() != Backend.IDLE) {
-                server.run(Ending.ROLLBACK);
+                server.run(TransactionEnd.ROLLBACK);
             }
             server.whenQuiet(host::resume);
         });
@@ -215,7 +215,7 @@ final class Transactions {
         Transaction transaction = open;
         if (transaction == null) {
             if (block.isOpen()) {
-                replies.notice(Errors.ALREADY_IN_BLOCK);
+                replies.notice(PortErrors.ALREADY_IN_BLOCK);
             }
             block = block.begun(begin.modes());
             replies.complete(begin.tag());
@@ -242,19 +242,19 @@ final class Transactions {
     void end(boolean commits) {
         Runnable warn = () -> {
             if (!block.isOpen()) {
-                replies.notice(Errors.IN_NO_BLOCK);
+                replies.notice(PortErrors.IN_NO_BLOCK);
             }
         };
         if (open == null) {
             warn.run();
-            replies.complete(commits && !block.hasFailed() ? Ending.COMMIT : Ending.ROLLBACK);
+            replies.complete(commits && !block.hasFailed() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK);
             block = Block.NONE;
             return;
         }
         host.pause();
         Transaction transaction = openFor(Kind.OTHER, false, open.server, open.entry);
         transaction.server.inTurn(warn, null);
-        Ending ending = ending(transaction, false, host::resume, tag -> {
+        TransactionEnd ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {
                 replies.complete(tag);
             }
@@ -285,7 +285,7 @@ final class Transactions {
         transaction.server.whenQuiet(() -> {
             nextIsBare = false;
             // Whatever its error, a procedure may have committed part of its work.
-            ending(transaction, false, then, _ -> then.run()).ended(Ending.COMMIT);
+            ending(transaction, false, then, _ -> then.run()).ended(TransactionEnd.COMMIT);
         });
     }
 
@@ -342,12 +342,12 @@ final class Transactions {
     }
 
     private boolean startsOverElsewhere(Diagnostic refusal) {
-        return refusal.equals(Errors.NOT_VOUCHED) && startsOver(true);
+        return refusal.equals(PortErrors.NOT_VOUCHED) && startsOver(true);
     }
 
-    private Ending ending(
+    private TransactionEnd ending(
             Transaction transaction, boolean completesQuery, Runnable skipped, Consumer<@Nullable String> ended) {
-        Ending.Host told = new Ending.Host() {
+        TransactionEnd.Host told = new TransactionEnd.Host() {
             @Override
             public void ended(@Nullable String tag) {
                 carried.noteTransaction(transaction.changesSession);
@@ -379,7 +379,7 @@ final class Transactions {
                 host.close(why);
             }
         };
-        return new Ending(loop, transaction, replies, told, block.isOpen(), completesQuery);
+        return new TransactionEnd(loop, transaction, replies, told, block.isOpen(), completesQuery);
     }
 
     /** The session's server is gone. */
@@ -397,10 +397,11 @@ final class Transactions {
             boolean resends = mayGoOn && !hasLostServer && carried.anchorUnasked() == null;
             hasLostServer = true;
             if (!resends || !startsOver(false)) {
-                host.close(said == null ? Errors.STORE_LOST : said);
+                host.close(said == null ? PortErrors.STORE_LOST : said);
             }
         } else if (stage != Stage.ENDED) {
-            host.close(Errors.unknownOutcome(said == null ? "the connection to the store was lost" : said.message()));
+            host.close(
+                    PortErrors.unknownOutcome(said == null ? "the connection to the store was lost" : said.message()));
         } else if (open == null) {
             lostBetweenTransactions(said, mayGoOn);
         }

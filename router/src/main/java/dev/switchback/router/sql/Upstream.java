@@ -70,7 +70,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     }
 
     private final Loop loop;
-    private final Memory memory;
+    private final SessionMemory memory;
     private final Listener listener;
     private final Endpoint endpoint;
     private final Channel channel;
@@ -89,7 +89,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private boolean dropped;
     private Loss ifClosed = Loss.SILENT;
 
-    Upstream(Loop loop, Memory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
+    Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
         this.memory = memory;
         this.listener = listener;

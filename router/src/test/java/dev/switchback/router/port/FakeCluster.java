@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The dataset {@code orders} moves from the one shard of {@code main} to the two of {@code wide}. The test answers each call. */
-final class FakeCluster implements Cluster {
+final class FakeCluster implements PortFleet {
     static final LayoutId OLD = new LayoutId(1);
     static final LayoutId NEW = new LayoutId(2);
 

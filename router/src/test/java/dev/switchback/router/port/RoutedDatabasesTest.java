@@ -174,14 +174,14 @@ class RoutedDatabasesTest {
 
     private Entry enter(String name, boolean old, boolean open) {
         Database database = databases.named(name);
-        Admission admission = new Admission(
+        GateEntry admission = new GateEntry(
                 "gate",
                 false,
                 old ? OLD : NEW,
                 old,
                 0,
                 old ? null : Token.hashOf(pass),
-                List.of(new Admission.LinkState(0, open, false, EPOCHS)));
+                List.of(new GateEntry.LinkState(0, open, false, EPOCHS)));
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
     }
 

@@ -142,7 +142,7 @@ final class Disk {
     record Entry(int key, Version version, long transaction) {}
 
     /** What a sealed transaction will have done once it commits. */
-    record SealedWrite(int link, Epoch run, long id, List<Cargo.Item> items, long place) {}
+    record SealedWrite(int link, Epoch run, long id, List<MemoryExport.Item> items, long place) {}
 
     /** In a move, that of the old store's shard. */
     int bucketOf(int key) {

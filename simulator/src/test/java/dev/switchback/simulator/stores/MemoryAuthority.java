@@ -85,7 +85,9 @@ record MemoryAuthority(MemoryServer server, Committer committer) implements Auth
         }
         MemorySide side = new MemorySide(server, 0, disk.move.linkOf(key), true, null, null);
         return new OwnParcel(
-                parts, disk.versionOf(key), Cargo.pack(side, List.of(key)).parcel());
+                parts,
+                disk.versionOf(key),
+                MemoryExport.pack(side, List.of(key)).parcel());
     }
 
     @Override

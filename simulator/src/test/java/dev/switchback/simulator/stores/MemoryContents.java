@@ -53,14 +53,14 @@ record MemoryContents(MemorySide side) implements Contents {
     @Override
     public Parcel pack(Collection<List<String>> keys) {
         side.validLink();
-        return Cargo.pack(side, keys.stream().map(Items::id).toList()).parcel();
+        return MemoryExport.pack(side, keys.stream().map(Items::id).toList()).parcel();
     }
 
     @Override
     public List<Comparison> compare(Parcel theirs) {
         side.validLink();
         Disk disk = side.disk();
-        return Cargo.of(theirs).items().stream()
+        return MemoryExport.of(theirs).items().stream()
                 .map(item -> new Comparison(
                         key(item.key()),
                         item.version(),
@@ -80,19 +80,19 @@ record MemoryContents(MemorySide side) implements Contents {
     public void resend(Collection<List<String>> keys) {
         storeThoseServed(keys.stream()
                 .map(Items::id)
-                .map(key -> new Cargo.Item(key, null, side.disk().rows.get(key)))
+                .map(key -> new MemoryExport.Item(key, null, side.disk().rows.get(key)))
                 .toList());
     }
 
     @Override
     public void takeBack(Parcel fromMirror) {
-        storeThoseServed(Cargo.of(fromMirror).items().stream()
+        storeThoseServed(MemoryExport.of(fromMirror).items().stream()
                 .filter(item -> item.version().equals(side.disk().versionOf(item.key())))
                 .filter(item -> side.server().holds(item.value()))
                 .toList());
     }
 
-    private void storeThoseServed(List<Cargo.Item> items) {
+    private void storeThoseServed(List<MemoryExport.Item> items) {
         side.move();
         MemoryServer server = side.server();
         server.transactions.runForAgent(

@@ -33,7 +33,7 @@ record MemoryCopies(MemorySide side) implements Copies {
         List<Integer> records = new MemoryRanges(side).own(side.disk().rows, range.from(), ends);
         Set<Integer> withTombstones = new TreeSet<>(records);
         withTombstones.addAll(new MemoryRanges(side).own(side.disk().versions, range.from(), ends));
-        Cargo cargo = Cargo.pack(side, withTombstones);
+        MemoryExport cargo = MemoryExport.pack(side, withTombstones);
         IntStream.range(0, link.fences.size())
                 .forEach(bucket -> cargo.stamps().put(bucket, link.fences.get(bucket).stamp));
         return new Chunk(ends, new Parcel(records.size(), cargo.parcel().parts()));
@@ -41,7 +41,7 @@ record MemoryCopies(MemorySide side) implements Copies {
 
     @Override
     public boolean copyIn(Range range, Chunk chunk) {
-        Cargo cargo = Cargo.of(chunk.parcel());
+        MemoryExport cargo = MemoryExport.of(chunk.parcel());
         cargo.requireMirror(side);
         Progress.Range held = new MemoryRanges(side).stillAt(range, Pass.COPY);
         if (held == null) {
@@ -51,7 +51,7 @@ record MemoryCopies(MemorySide side) implements Copies {
                 id(chunk.ends()),
                 Objects.equals(id(chunk.ends()), held.upto),
                 chunk.parcel().size());
-        List<Cargo.Item> fresh = cargo.items().stream()
+        List<MemoryExport.Item> fresh = cargo.items().stream()
                 .filter(item -> !side.disk().versions.containsKey(item.key()))
                 .toList();
         fresh.forEach(new MemoryOutbox(side)::store);
@@ -59,7 +59,7 @@ record MemoryCopies(MemorySide side) implements Copies {
                 .noteChanged(fresh.stream()
                         .filter(item ->
                                 !side.link().firstMark().isAfter(item.version().epoch()))
-                        .map(Cargo.Item::key)
+                        .map(MemoryExport.Item::key)
                         .toList());
         return true;
     }

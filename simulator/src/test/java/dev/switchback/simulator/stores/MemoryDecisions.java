@@ -16,7 +16,7 @@ record MemoryDecisions(MemorySide side) implements Decisions {
 
     @Override
     public Verdict land(Sealed transaction) {
-        Cargo cargo = Cargo.of(new Parcel(1, transaction.parts()));
+        MemoryExport cargo = MemoryExport.of(new Parcel(1, transaction.parts()));
         cargo.requireMirror(side);
         Disk disk = side.disk();
         if (!cargo.items().stream().allMatch(item -> disk.isHigher(item.key(), item.version()))) {
@@ -43,7 +43,7 @@ record MemoryDecisions(MemorySide side) implements Decisions {
             }
         }
         if (!stamps.isEmpty()) {
-            Cargo.requireStamps(side, stamps);
+            MemoryExport.requireStamps(side, stamps);
         }
         return decisions().computeIfAbsent(nameOf(seal), _ -> NO) == NO
                 ? new Verdict.NotLanded()
@@ -56,7 +56,7 @@ record MemoryDecisions(MemorySide side) implements Decisions {
         if (keys == null) {
             throw MemoryServer.notReady("the old store no longer knows of that transaction");
         }
-        return List.of(Cargo.pack(side, keys).parcel());
+        return List.of(MemoryExport.pack(side, keys).parcel());
     }
 
     void trim(long marked) {

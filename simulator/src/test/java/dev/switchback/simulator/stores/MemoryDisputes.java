@@ -65,6 +65,8 @@ record MemoryDisputes(MemorySide side) implements Disputes {
     }
 
     private static List<?> valuesOf(Parcel parcel) {
-        return Cargo.of(parcel).items().stream().map(item -> item.value()).toList();
+        return MemoryExport.of(parcel).items().stream()
+                .map(item -> item.value())
+                .toList();
     }
 }

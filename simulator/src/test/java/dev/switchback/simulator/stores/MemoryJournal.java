@@ -64,15 +64,16 @@ record MemoryJournal(MemorySide side) implements Journal {
                 .distinct()
                 .sorted()
                 .toList();
-        return new Ranges.Chunk(null, Cargo.pack(side, keys).parcel());
+        return new Ranges.Chunk(null, MemoryExport.pack(side, keys).parcel());
     }
 
     @Override
     public Parcel recordsAmong(Epoch readmit, Parcel page) {
         side.requireReconciling(readmit);
-        List<Integer> keys =
-                Cargo.of(page).keys().stream().filter(side.disk()::hasRecord).toList();
-        return Cargo.pack(side, keys).parcel();
+        List<Integer> keys = MemoryExport.of(page).keys().stream()
+                .filter(side.disk()::hasRecord)
+                .toList();
+        return MemoryExport.pack(side, keys).parcel();
     }
 
     /** The simulator's SQL all goes by the port, and so is fenced on any disk. */

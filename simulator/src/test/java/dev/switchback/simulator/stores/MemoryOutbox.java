@@ -17,7 +17,7 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     @Override
     public Taken take(Collection<List<String>> first) {
         Disk.Link link = side.validLink();
-        Cargo cargo = Cargo.pack(
+        MemoryExport cargo = MemoryExport.pack(
                 side,
                 link.outbox.stream().map(Disk.Entry::key).distinct().sorted().toList());
         return new Taken(
@@ -31,16 +31,18 @@ record MemoryOutbox(MemorySide side) implements Outbox {
 
     @Override
     public void land(Parcel parcel) {
-        Cargo cargo = Cargo.of(parcel);
+        MemoryExport cargo = MemoryExport.of(parcel);
         cargo.requireMirror(side);
         Disk disk = side.disk();
-        List<Cargo.Item> due = cargo.items().stream()
+        List<MemoryExport.Item> due = cargo.items().stream()
                 .filter(item -> isNews(item)
                         || (disk.misfits.containsKey(item.key())
                                 && item.version().equals(disk.versions.get(item.key()))))
                 .toList();
-        new MemoryJournal(side).noteChanged(due.stream().map(Cargo.Item::key).toList());
-        Predicate<Cargo.Item> isTaken = item -> !side.isOld() || side.server().holds(item.value());
+        new MemoryJournal(side)
+                .noteChanged(due.stream().map(MemoryExport.Item::key).toList());
+        Predicate<MemoryExport.Item> isTaken =
+                item -> !side.isOld() || side.server().holds(item.value());
         due.stream().filter(isTaken).forEach(this::store);
         if (!due.stream().allMatch(isTaken)) {
             throw new StoreException(
@@ -54,7 +56,7 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     @Override
     public boolean landOwn(List<OwnParcel> parcels) {
         for (OwnParcel own : parcels) {
-            if (!isUsual(Cargo.of(own.parcel()))) {
+            if (!isUsual(MemoryExport.of(own.parcel()))) {
                 return false;
             }
             land(own.parcel());
@@ -62,13 +64,13 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         return true;
     }
 
-    private boolean isUsual(Cargo cargo) {
+    private boolean isUsual(MemoryExport cargo) {
         try {
             cargo.requireMirror(side);
         } catch (StoreException _) {
             return false;
         }
-        Cargo.Item item = cargo.items().getFirst();
+        MemoryExport.Item item = cargo.items().getFirst();
         return isNews(item)
                 && side.server().holds(item.value())
                 && !side.disk().misfits.containsKey(item.key());
@@ -78,7 +80,7 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     public void clearOwn(Map<List<String>, Version> landed) {
         if (side.disk().move != null) {
             clear(landed.entrySet().stream()
-                    .map(each -> new Cargo.Item(Items.id(each.getKey()), each.getValue(), null))
+                    .map(each -> new MemoryExport.Item(Items.id(each.getKey()), each.getValue(), null))
                     .toList());
         }
     }
@@ -88,13 +90,13 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         return side.disk().move == null || side.link().outbox.stream().anyMatch(entry -> entry.transaction() != 0);
     }
 
-    private boolean isNews(Cargo.Item item) {
+    private boolean isNews(MemoryExport.Item item) {
         Disk disk = side.disk();
         boolean higher = !disk.versions.containsKey(item.key()) || disk.isHigher(item.key(), item.version());
         return higher && !new MemoryTombstones(side).isSpent(item.key(), item.version());
     }
 
-    void store(Cargo.Item item) {
+    void store(MemoryExport.Item item) {
         if (side.isOld()) {
             Disk.put(side.disk().rows, item.key(), item.value());
         } else {
@@ -123,17 +125,17 @@ record MemoryOutbox(MemorySide side) implements Outbox {
 
     @Override
     public void clear(Parcel landed) {
-        clear(Cargo.of(landed).items());
+        clear(MemoryExport.of(landed).items());
     }
 
-    private void clear(List<Cargo.Item> landed) {
+    private void clear(List<MemoryExport.Item> landed) {
         if (side.link()
                 .outbox
                 .removeIf(entry -> landed.stream()
                         .anyMatch(item ->
                                 entry.key() == item.key() && entry.version().compareTo(item.version()) <= 0))) {
             new MemoryJournal(side)
-                    .noteChanged(landed.stream().map(Cargo.Item::key).toList());
+                    .noteChanged(landed.stream().map(MemoryExport.Item::key).toList());
         }
     }
 

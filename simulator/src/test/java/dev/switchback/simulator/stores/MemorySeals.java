@@ -49,10 +49,10 @@ record MemorySeals(MemorySide side) implements Seals {
         if (!isStillLost(lost)) {
             return;
         }
-        List<Cargo.Item> newer = new ArrayList<>();
+        List<MemoryExport.Item> newer = new ArrayList<>();
         for (Parcel parcel : records) {
-            Cargo.of(parcel).requireAmendment(side);
-            Cargo.of(parcel).items().stream()
+            MemoryExport.of(parcel).requireAmendment(side);
+            MemoryExport.of(parcel).items().stream()
                     .filter(item -> side.disk().isHigher(item.key(), item.version()))
                     .forEach(newer::add);
         }
@@ -61,7 +61,8 @@ record MemorySeals(MemorySide side) implements Seals {
             throw new StoreException(StoreException.Kind.REJECTED, "invalid_record", "it breaks a check", null);
         }
         newer.forEach(new MemoryOutbox(side)::store);
-        new MemoryJournal(side).noteChanged(newer.stream().map(Cargo.Item::key).toList());
+        new MemoryJournal(side)
+                .noteChanged(newer.stream().map(MemoryExport.Item::key).toList());
     }
 
     @Override

@@ -172,7 +172,7 @@ final class MemoryServer implements Server {
         if (isMirrored(key) && disk.move.isOld) {
             disk.move.link(key).outbox.add(new Disk.Entry(key, version, transaction));
         } else if (isMirrored(key)) {
-            transactions.noteWritten(new Cargo.Item(key, version, value));
+            transactions.noteWritten(new MemoryExport.Item(key, version, value));
         }
         if (disk.split != null) {
             storeOrKeepAsMisfit(disk.split.rows, key, value);

@@ -11,8 +11,8 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Committer;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Ranges.Pass;
@@ -224,10 +224,10 @@ record MemoryShard(MemoryServer server, int index, Committer committer) implemen
     public void ping() {}
 
     @Override
-    public List<Holder> stillRunning(List<Holder> holders) {
+    public List<LockHolder> stillRunning(List<LockHolder> holders) {
         return List.of();
     }
 
     @Override
-    public void cancel(Holder holder) {}
+    public void cancel(LockHolder holder) {}
 }

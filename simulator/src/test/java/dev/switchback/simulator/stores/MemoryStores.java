@@ -10,9 +10,9 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Committer;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.api.LockHolder;
+import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreDriver;
@@ -94,10 +94,10 @@ public final class MemoryStores implements Stores {
                 committer);
     }
 
-    private Remnant openRemnant(DatasetOrders dataset, int shard) {
+    private MoveLeftovers openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = dataset.leftovers();
         MemoryServer server = server(leftovers.store(), shard);
-        return new Remnant() {
+        return new MoveLeftovers() {
             @Override
             public void remove(LockAttempt attempt) {
                 dataset.store().shards().forEach(url -> servers.get(url).disk.requireEveryWrite(leftovers));
@@ -110,12 +110,12 @@ public final class MemoryStores implements Stores {
             }
 
             @Override
-            public List<Holder> stillRunning(List<Holder> holders) {
+            public List<LockHolder> stillRunning(List<LockHolder> holders) {
                 return List.of();
             }
 
             @Override
-            public void cancel(Holder holder) {}
+            public void cancel(LockHolder holder) {}
         };
     }
 

@@ -80,24 +80,24 @@ record MemoryTombstones(MemorySide side) implements Tombstones {
         List<Integer> keys = Stream.concat(side.disk().rows.keySet().stream(), side.misfits().stream())
                 .filter(side::holds)
                 .toList();
-        return new Ranges.Chunk(null, Cargo.pack(side, keys).parcel());
+        return new Ranges.Chunk(null, MemoryExport.pack(side, keys).parcel());
     }
 
     @Override
     public void recall(Epoch readmit, Parcel records) {
         side.requireReconciling(readmit);
         Disk disk = side.disk();
-        List<Cargo.Item> deleted = Cargo.of(records).items().stream()
+        List<MemoryExport.Item> deleted = MemoryExport.of(records).items().stream()
                 .filter(item -> isSpent(item.key(), item.version()) && isSpent(item.key(), disk.versionOf(item.key())))
                 .filter(item -> !item.version().equals(disk.versions.get(item.key())))
                 .toList();
-        for (Cargo.Item item : deleted) {
+        for (MemoryExport.Item item : deleted) {
             long counter = Math.max(
                     disk.versionOf(item.key()).counter(), item.version().counter() + 1);
             disk.versions.put(item.key(), new Version(readmit, counter));
         }
         new MemoryJournal(side)
-                .noteChanged(deleted.stream().map(Cargo.Item::key).toList());
+                .noteChanged(deleted.stream().map(MemoryExport.Item::key).toList());
     }
 
     boolean isSpent(int key, Version version) {

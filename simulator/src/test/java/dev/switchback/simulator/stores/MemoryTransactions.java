@@ -35,7 +35,7 @@ final class MemoryTransactions {
     private int restarts;
 
     /** The writes of the transaction that is running, if that is to be sealed. */
-    private List<Cargo.Item> steps;
+    private List<MemoryExport.Item> steps;
 
     MemoryTransactions(MemoryServer server) {
         this.server = server;
@@ -57,20 +57,24 @@ final class MemoryTransactions {
         }
         var rows = new TreeMap<>(disk.rows);
         var versions = new TreeMap<>(disk.versions);
-        List<Cargo.Item> written = new ArrayList<>();
+        List<MemoryExport.Item> written = new ArrayList<>();
         steps = written;
         T result;
         MemorySide side;
-        Cargo cargo;
+        MemoryExport cargo;
         try {
             result = work.get();
             if (written.isEmpty()) {
                 return result;
             }
             side = new MemorySide(server, 0, disk.move.linkOf(written.getFirst().key()), false, null, null);
-            cargo = Cargo.pack(
+            cargo = MemoryExport.pack(
                     side,
-                    written.stream().map(Cargo.Item::key).distinct().sorted().toList());
+                    written.stream()
+                            .map(MemoryExport.Item::key)
+                            .distinct()
+                            .sorted()
+                            .toList());
             cargo.steps().addAll(written);
         } finally {
             steps = null;
@@ -88,7 +92,7 @@ final class MemoryTransactions {
         return result;
     }
 
-    void noteWritten(Cargo.Item item) {
+    void noteWritten(MemoryExport.Item item) {
         steps.add(item);
         requireUnlocked(item.key());
     }
@@ -171,7 +175,7 @@ final class MemoryTransactions {
         return finish(link.prepared, id, commits);
     }
 
-    private Session seal(MemorySide side, Cargo cargo, boolean prepares) {
+    private Session seal(MemorySide side, MemoryExport cargo, boolean prepares) {
         Disk.Link link = side.link();
         long place = side.move().drawPlace(cargo.keys());
         if (!lost(side.number()).isEmpty()) {
@@ -189,7 +193,7 @@ final class MemoryTransactions {
         Optional<Disk.SealedWrite> found = take(among, id);
         found.filter(_ -> commits).ifPresent(write -> {
             Disk disk = server.disk;
-            for (Cargo.Item item : write.items()) {
+            for (MemoryExport.Item item : write.items()) {
                 Disk.put(disk.rows, item.key(), item.value());
                 disk.versions.put(item.key(), item.version());
             }
@@ -199,7 +203,7 @@ final class MemoryTransactions {
                     .journal
                     .put(
                             write.place(),
-                            write.items().stream().map(Cargo.Item::key).toList());
+                            write.items().stream().map(MemoryExport.Item::key).toList());
         });
         return found.isPresent();
     }
@@ -223,10 +227,10 @@ final class MemoryTransactions {
     private final class Session implements Held {
         private final int openedInRun = restarts;
         private final Disk.SealedWrite write;
-        private final Cargo cargo;
+        private final MemoryExport cargo;
         private final List<Disk.SealedWrite> among;
 
-        Session(Disk.SealedWrite write, Cargo cargo, List<Disk.SealedWrite> among) {
+        Session(Disk.SealedWrite write, MemoryExport cargo, List<Disk.SealedWrite> among) {
             this.write = write;
             this.cargo = cargo;
             this.among = among;

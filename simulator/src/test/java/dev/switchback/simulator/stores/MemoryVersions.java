@@ -17,7 +17,7 @@ record MemoryVersions(MemorySide side) implements Versions {
                 .own(side.disk().versions, from, null).stream()
                         .filter(key -> !since.isAfter(side.disk().versionOf(key).epoch()))
                         .toList();
-        return new Chunk(null, Cargo.pack(side, keys).parcel());
+        return new Chunk(null, MemoryExport.pack(side, keys).parcel());
     }
 
     @Override
@@ -28,7 +28,7 @@ record MemoryVersions(MemorySide side) implements Versions {
     @Override
     public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
         side.requireReconciling(readmit);
-        return Cargo.of(versions).items().stream()
+        return MemoryExport.of(versions).items().stream()
                 .filter(item -> item.version().compareTo(side.disk().versionOf(item.key())) > 0)
                 .filter(item -> !new MemoryTombstones(side).isSpent(item.key(), item.version()))
                 .map(item -> key(item.key()))

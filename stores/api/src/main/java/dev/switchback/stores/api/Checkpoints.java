@@ -36,7 +36,7 @@ public interface Checkpoints {
     /** For a place that was read before this trusted witness was written. */
     void keep(Place place, long witness);
 
-    /** The one of the layout's {@link Doors} that documents are read for. Absent if the layout is not attached here. */
+    /** The one of the layout's {@link WriteAliases} that documents are read for. Absent if the layout is not attached here. */
     Optional<Long> door();
 
     /** Does nothing if it has a later one. */

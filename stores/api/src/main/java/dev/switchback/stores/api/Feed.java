@@ -30,7 +30,7 @@ public interface Feed {
      *
      * @param source absent if the record has none, or does not exist
      * @param failure why the document could not be made, if so
-     * @param door the only one of the layout's {@link Doors} that it may go through
+     * @param door the only one of the layout's {@link WriteAliases} that it may go through
      */
     record Entry(
             List<String> key,
@@ -143,7 +143,7 @@ public interface Feed {
     default void forEachBatch(LayoutId layout, List<List<String>> keys, Consumer<List<Entry>> work) {
         for (int done = 0; done < keys.size(); ) {
             Batch batch = documents(layout, keys.subList(done, Math.min(keys.size(), done + KEYS_AT_ONCE)));
-            try (var _ = Room.besideTheLastRead()) {
+            try (var _ = ByteBudget.besideTheLastRead()) {
                 work.accept(batch.entries());
             }
             done += batch.passed();

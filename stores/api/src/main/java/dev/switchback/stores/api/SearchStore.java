@@ -182,7 +182,7 @@ public interface SearchStore {
     /** Whether {@link #write} would take a document that has at least one field. No search shows the trial. */
     boolean accepts(IndexLayout layout, long door, String source);
 
-    Doors doors(IndexLayout layout);
+    WriteAliases writeAliases(IndexLayout layout);
 
     /** A {@code part} of each that it holds now, refreshed or not, by id. Only a few are in memory at once. */
     <T> Map<String, T> read(IndexLayout layout, List<String> ids, Function<Document, T> part);

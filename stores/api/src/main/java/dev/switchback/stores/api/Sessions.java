@@ -5,8 +5,8 @@ import java.util.List;
 /** Other people's sessions on one server. */
 public interface Sessions {
 
-    List<Holder> stillRunning(List<Holder> holders);
+    List<LockHolder> stillRunning(List<LockHolder> holders);
 
     /** Ends the session, if it is still in that transaction. */
-    void cancel(Holder holder);
+    void cancel(LockHolder holder);
 }

@@ -65,7 +65,7 @@ public interface StoreDriver extends AutoCloseable {
     List<Watch> watch(DatasetOrders dataset, int shard);
 
     /** One shard's part of the dataset's leftovers. */
-    Remnant openRemnant(DatasetOrders dataset, int shard);
+    MoveLeftovers openRemnant(DatasetOrders dataset, int shard);
 
     /** From now on, a call whose reply turns out to be large is shed, with nothing applied, unless there is room for it. */
     void shedLargeRepliesUnless(BooleanSupplier room);

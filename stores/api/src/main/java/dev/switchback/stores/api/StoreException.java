@@ -46,7 +46,7 @@ public final class StoreException extends RuntimeException {
 
     private final Kind kind;
     private final String code;
-    private final transient List<Holder> holders;
+    private final transient List<LockHolder> holders;
     private final @Nullable String writersMessage;
 
     public StoreException(Kind kind, String code, String message, @Nullable Throwable cause) {
@@ -58,7 +58,7 @@ public final class StoreException extends RuntimeException {
             String code,
             String message,
             @Nullable Throwable cause,
-            List<Holder> holders,
+            List<LockHolder> holders,
             @Nullable String writersMessage) {
         super(message, cause);
         this.kind = kind;
@@ -72,7 +72,7 @@ public final class StoreException extends RuntimeException {
         return new StoreException(Kind.NOT_READY, "shard_not_ready", why, null);
     }
 
-    public StoreException heldUpBy(List<Holder> others) {
+    public StoreException heldUpBy(List<LockHolder> others) {
         return new StoreException(kind, code, getMessage(), this, others, writersMessage);
     }
 
@@ -106,7 +106,7 @@ public final class StoreException extends RuntimeException {
     }
 
     /** For a {@code CONTENDED} step: who held the locks just after it gave up. */
-    public List<Holder> holders() {
+    public List<LockHolder> holders() {
         return holders;
     }
 }

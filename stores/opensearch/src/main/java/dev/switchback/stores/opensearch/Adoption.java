@@ -23,7 +23,7 @@ final class Adoption {
     private final String name;
     private final JsonNode index;
 
-    Adoption(Cluster cluster, Indexes indexes, IndexPlan plan, String existing) {
+    Adoption(Cluster cluster, IndexAdmin indexes, IndexPlan plan, String existing) {
         this.cluster = cluster;
         this.plan = plan;
         JsonNode found = existing.startsWith("_") ? Reply.JSON.createObjectNode() : indexes.describe(existing);
@@ -80,7 +80,7 @@ final class Adoption {
     }
 
     private void checkAlias(String alias, JsonNode definition, List<Blocker> blockers, List<String> notes) {
-        if (Indexes.isOwnAlias(alias)) {
+        if (IndexAdmin.isOwnAlias(alias)) {
             blockers.add(Blocker.of(
                     "index_in_use",
                     name + " has the alias " + alias + ", so Switchback already keeps it",
@@ -93,7 +93,7 @@ final class Adoption {
         } else if (!alias.equals(plan.alias())) {
             notes.add("the alias " + alias + " will hide deleted documents, and follow each switch");
         }
-        if (!Tombstones.usersPart(definition.path("filter")).isMissingNode()) {
+        if (!TombstoneDocuments.usersPart(definition.path("filter")).isMissingNode()) {
             notes.add("the alias " + alias
                     + " keeps its filter, but searches through a router, verification and repair cover all of " + name);
         }
@@ -103,7 +103,7 @@ final class Adoption {
         OpenSearchStore.refresh(cluster, name);
         ObjectNode routed = Reply.JSON.createObjectNode();
         routed.putObject("exists").put("field", "_routing");
-        return Searches.count(cluster, name, routed) > 0;
+        return AliasSearches.count(cluster, name, routed) > 0;
     }
 
     /**

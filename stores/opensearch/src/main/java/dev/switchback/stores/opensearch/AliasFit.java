@@ -30,7 +30,7 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
     }
 
     /**
-     * The indexes are as {@link Indexes#describe} gives them.
+     * The indexes are as {@link IndexAdmin#describe} gives them.
      *
      * @param subject what to call the one that it would go to
      */
@@ -38,7 +38,7 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
         if (hasRouting()) {
             return unfit(subject, "it has a routing, and documents are written by id alone", "take its routing off");
         }
-        JsonNode filter = Tombstones.usersPart(definition.path("filter"));
+        JsonNode filter = TombstoneDocuments.usersPart(definition.path("filter"));
         if (filter.isMissingNode()) {
             return Optional.empty();
         }
@@ -66,8 +66,10 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
 
     /** For one that has a filter. */
     boolean isRefusedBy(String index) {
-        JsonNode filter = Tombstones.usersPart(definition.path("filter"));
-        return Searches.tryCount(cluster, index, filter, "&terminate_after=1").status() == 400;
+        JsonNode filter = TombstoneDocuments.usersPart(definition.path("filter"));
+        return AliasSearches.tryCount(cluster, index, filter, "&terminate_after=1")
+                        .status()
+                == 400;
     }
 
     /**
@@ -95,7 +97,7 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
 
     private long shownOn(String index) {
         cluster.send(Call.of("POST", Call.path(index, "/_refresh"), "")).json();
-        return Searches.count(cluster, index, Indexes.hiding(definition).path("filter"));
+        return AliasSearches.count(cluster, index, IndexAdmin.hiding(definition).path("filter"));
     }
 
     private Optional<Blocker> unfit(String subject, String why, String cure) {

@@ -2,7 +2,7 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.opensearch.Indexes.Held;
+import dev.switchback.stores.opensearch.IndexAdmin.Held;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -11,24 +11,24 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Makes searches through a layout's aliases fail, by giving each of them a {@link DeadEnd} as a second index.
+ * Makes searches through a layout's aliases fail, by giving each of them a {@link ClosedIndex} as a second index.
  * The layout is not touched, so deleting that index undoes it all. Only on a cluster that makes no index, as when
- * its disks are full, does each alias get a {@link Veil}.
+ * its disks are full, does each alias get a {@link BlockingFilter}.
  */
-record AliasShutter(Cluster cluster, Indexes indexes, String index) {
+record AliasShutter(Cluster cluster, IndexAdmin indexes, String index) {
 
     /** To be called again and again, since an alias may be added, or the index opened, meanwhile. */
     void shut(IndexLayout layout) {
-        shut(layout, describe(layout), new DeadEnd(cluster, indexes, name()));
+        shut(layout, describe(layout), new ClosedIndex(cluster, indexes, name()));
     }
 
     /** A layout that does not serve has a dead end of its own, since the two are suspended and resumed apart. */
     void shutSide(IndexLayout layout) {
         Held held = describe(layout);
-        DeadEnd deadEnd = sideOf(layout);
-        deadEnd.keepOnly(aliasesOf(held).keySet());
+        ClosedIndex closedIndex = sideOf(layout);
+        closedIndex.keepOnly(aliasesOf(held).keySet());
         if (!held.has(layout.plan().alias())) {
-            shut(layout, held, deadEnd);
+            shut(layout, held, closedIndex);
         }
     }
 
@@ -36,7 +36,7 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
         removeSide(layout);
         Held held = describe(layout);
         if (!held.has(layout.plan().alias())) {
-            redefine(held, Veil.SHUT::liftedFrom);
+            redefine(held, BlockingFilter.SHUT::liftedFrom);
         }
     }
 
@@ -44,27 +44,27 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
         sideOf(layout).remove();
     }
 
-    private DeadEnd sideOf(IndexLayout layout) {
-        return new DeadEnd(cluster, indexes, Indexes.ownAlias(layout) + ".is-suspended");
+    private ClosedIndex sideOf(IndexLayout layout) {
+        return new ClosedIndex(cluster, indexes, IndexAdmin.ownAlias(layout) + ".is-suspended");
     }
 
-    private void shut(IndexLayout layout, Held held, DeadEnd deadEnd) {
+    private void shut(IndexLayout layout, Held held, ClosedIndex closedIndex) {
         ObjectNode aliases = Reply.JSON.createObjectNode();
         // All the indexes of an alias must agree on that.
         aliasesOf(held)
                 .forEach((alias, definition) ->
                         aliases.set(alias, definition.asObject().deepCopy().retain("is_hidden")));
         try {
-            deadEnd.give(aliases, Reply.JSON.missingNode());
+            closedIndex.give(aliases, Reply.JSON.missingNode());
         } catch (StoreException e) {
-            if (!DeadEnd.wasRefused(e)) {
+            if (!ClosedIndex.wasRefused(e)) {
                 throw e;
             }
             redefine(
                     describe(layout),
-                    definition -> Veil.SHUT.covers(definition)
+                    definition -> BlockingFilter.SHUT.covers(definition)
                             ? definition
-                            : Veil.SHUT.over(definition, cluster, layout.concreteIndex()));
+                            : BlockingFilter.SHUT.over(definition, cluster, layout.concreteIndex()));
         }
     }
 
@@ -83,15 +83,15 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
     }
 
     private void open(Held layout) {
-        redefine(layout, Veil.SHUT::liftedFrom);
-        new DeadEnd(cluster, indexes, name()).remove();
+        redefine(layout, BlockingFilter.SHUT::liftedFrom);
+        new ClosedIndex(cluster, indexes, name()).remove();
     }
 
     private void redefine(Held layout, UnaryOperator<JsonNode> change) {
         ArrayNode actions = Reply.JSON.createArrayNode();
         aliasesOf(layout)
                 .forEach((alias, definition) ->
-                        Indexes.replace(actions, layout.name(), alias, definition, change.apply(definition)));
+                        IndexAdmin.replace(actions, layout.name(), alias, definition, change.apply(definition)));
         indexes.applyDespiteBlocks(actions, List.of(layout));
     }
 
@@ -101,7 +101,7 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
     }
 
     private Map<String, JsonNode> aliasesOf(Held layout) {
-        return Indexes.teamsAliases(index, layout.index());
+        return IndexAdmin.teamsAliases(index, layout.index());
     }
 
     /** The indexes that the alias stands for, this one aside. */
@@ -113,6 +113,6 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
 
     /** The error that a client gets names it. */
     private String name() {
-        return Indexes.ownAlias(index + "-is-suspended");
+        return IndexAdmin.ownAlias(index + "-is-suspended");
     }
 }

@@ -28,7 +28,7 @@ final class Bulk {
     private final String alias;
     private final List<Document> documents;
     private final Map<Integer, Refusal> refusals = new HashMap<>();
-    private final Map<Integer, Fault> deferred = new TreeMap<>();
+    private final Map<Integer, ErrorReply> deferred = new TreeMap<>();
     private final Map<Integer, String> failedOnce = new HashMap<>();
     private List<Integer> pending = new ArrayList<>();
     private boolean hasMetPassingFault;
@@ -92,13 +92,13 @@ final class Bulk {
         if (source.length() > LARGEST_DOCUMENT_CHARS) {
             return "the document is longer than " + LARGEST_DOCUMENT_CHARS + " characters";
         }
-        return !isTrial(document) && Tombstones.areImitatedBy(source)
-                ? "the field " + Tombstones.FIELD + " is Switchback's own"
+        return !isTrial(document) && TombstoneDocuments.areImitatedBy(source)
+                ? "the field " + TombstoneDocuments.FIELD + " is Switchback's own"
                 : null;
     }
 
     private static boolean isTrial(Document document) {
-        return document.id().equals(Witnesses.TRIAL);
+        return document.id().equals(DiskAgeMarkers.TRIAL);
     }
 
     private void send(Node node, List<Integer> positions) {
@@ -106,7 +106,7 @@ final class Bulk {
         List<Integer> batch = new ArrayList<>();
         for (int position : positions) {
             Document document = documents.get(position);
-            String source = Objects.requireNonNullElse(document.source(), Tombstones.SOURCE);
+            String source = Objects.requireNonNullElse(document.source(), TombstoneDocuments.SOURCE);
             if (source.indexOf('\n') >= 0) {
                 sendAlone(node, position, source);
                 continue;
@@ -140,7 +140,7 @@ final class Bulk {
         }
         String path = Call.path(alias, "/_bulk" + OPTIONS + "&filter_path=items.*.status,items.*.error");
         Reply reply = node.send(Call.lines(path, lines.toByteArray()));
-        if (reply.status() != Fault.REQUEST_TOO_LARGE) {
+        if (reply.status() != ErrorReply.REQUEST_TOO_LARGE) {
             judge(batch, reply.json().path("items"));
         } else if (batch.size() == 1) {
             failed(batch.getFirst(), reply.fault());
@@ -160,7 +160,7 @@ final class Bulk {
             JsonNode item = items.path(i).path("index");
             int status = item.path("status").asInt(0);
             if (status / 100 != 2) {
-                failed(batch.get(i), new Fault(status, item.path("error")));
+                failed(batch.get(i), new ErrorReply(status, item.path("error")));
             }
         }
     }
@@ -176,7 +176,7 @@ final class Bulk {
         }
     }
 
-    private void failed(int position, Fault fault) {
+    private void failed(int position, ErrorReply fault) {
         if (fault.isPassing()) {
             deferred.put(position, fault);
             return;

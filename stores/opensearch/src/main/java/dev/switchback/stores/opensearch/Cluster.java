@@ -23,7 +23,7 @@ final class Cluster {
     private final Lookout lookout = new Lookout();
     private volatile Node preferred;
 
-    Cluster(SearchStoreSpec store, Supplier<HttpClient> http, Credentials credentials) {
+    Cluster(SearchStoreSpec store, Supplier<HttpClient> http, ClusterCredentials credentials) {
         this.nodes = store.urls().stream()
                 .map(url -> new Node(URI.create(withoutEndSlash(url)), http, credentials, this::givesUpOn))
                 .toList();
@@ -94,8 +94,8 @@ final class Cluster {
     private static boolean mayBeTheNodes(StoreException failure) {
         return failure.kind() == Kind.LOST
                 || failure.kind() == Kind.UNREACHABLE
-                || failure.code().equals(Fault.INCOMPLETE)
-                || failure.code().equals(Fault.INDEX_MISSING);
+                || failure.code().equals(ErrorReply.INCOMPLETE)
+                || failure.code().equals(ErrorReply.INDEX_MISSING);
     }
 
     /** Once it may have taken effect, no later failure can say otherwise. And a dead node knows least. */

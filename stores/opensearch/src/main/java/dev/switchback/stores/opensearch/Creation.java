@@ -16,13 +16,13 @@ import tools.jackson.databind.JsonNode;
  * alias, through which nothing is written. That is exchanged for our own if no shard has fed the layout, and the
  * exchange fails on any other index of that name.
  */
-record Creation(Cluster cluster, Indexes indexes) {
+record Creation(Cluster cluster, IndexAdmin indexes) {
     private static final String UNFINISHED = ".new.";
 
     /** Each shard's agent calls it, so another may be ahead at any point. */
     void create(IndexLayout layout, BooleanSupplier unfed) {
         JsonNode found = describe(layout);
-        if (Indexes.isOurs(layout, found)) {
+        if (IndexAdmin.isOurs(layout, found)) {
             return;
         }
         boolean adopted = layout.design().adopted() != null;
@@ -37,7 +37,7 @@ record Creation(Cluster cluster, Indexes indexes) {
             unfinishedAlias(layout, found).ifPresent(alias -> indexes.claim(layout, alias));
         }
         found = describe(layout);
-        if (Indexes.isOurs(layout, found)) {
+        if (IndexAdmin.isOurs(layout, found)) {
             return;
         }
         boolean unfinished = unfinishedAlias(layout, found).isPresent();
@@ -51,7 +51,7 @@ record Creation(Cluster cluster, Indexes indexes) {
                 : failure(
                         "index_name_taken",
                         "the search cluster has an index " + layout.concreteIndex() + " that lacks our alias "
-                                + Indexes.ownAlias(layout) + "; remove it, or roll back and start again");
+                                + IndexAdmin.ownAlias(layout) + "; remove it, or roll back and start again");
     }
 
     /** The cluster keeps a list of the indexes that were deleted, and one that went with a disk is not on it. */
@@ -70,7 +70,7 @@ record Creation(Cluster cluster, Indexes indexes) {
 
     void dropUnfinished(String index, Predicate<LayoutId> gone) {
         Pattern layoutName = Pattern.compile(Pattern.quote(index) + "-(\\d{1,18})");
-        String aliases = Call.text(Indexes.ownAlias(index) + "-*" + UNFINISHED + "*");
+        String aliases = Call.text(IndexAdmin.ownAlias(index) + "-*" + UNFINISHED + "*");
         for (String name : cluster.send(Call.get("/_alias/" + aliases)).json().propertyNames()) {
             Matcher layout = layoutName.matcher(name);
             if (layout.matches() && gone.test(new LayoutId(Long.parseLong(layout.group(1))))) {
@@ -82,9 +82,9 @@ record Creation(Cluster cluster, Indexes indexes) {
     private void make(IndexLayout layout) {
         Reply made = indexes.make(
                 layout.concreteIndex(),
-                Indexes.object(layout.plan().settings()),
-                Indexes.object(layout.plan().mappings()),
-                Indexes.ownAlias(layout)
+                IndexAdmin.object(layout.plan().settings()),
+                IndexAdmin.object(layout.plan().mappings()),
+                IndexAdmin.ownAlias(layout)
                         + UNFINISHED
                         + UUID.randomUUID().toString().replace("-", ""));
         if (made.status() != 400) {
@@ -103,7 +103,7 @@ record Creation(Cluster cluster, Indexes indexes) {
 
     private static Optional<String> unfinishedAlias(IndexLayout layout, JsonNode index) {
         return index.path("aliases").propertyNames().stream()
-                .filter(alias -> alias.startsWith(Indexes.ownAlias(layout) + UNFINISHED))
+                .filter(alias -> alias.startsWith(IndexAdmin.ownAlias(layout) + UNFINISHED))
                 .findFirst();
     }
 

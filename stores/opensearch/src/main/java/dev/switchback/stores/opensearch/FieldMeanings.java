@@ -34,7 +34,7 @@ final class FieldMeanings {
     private final JsonNode settings;
     private final Map<String, JsonNode> fields = new TreeMap<>();
 
-    /** The index is as {@link Indexes#describe} gives it. */
+    /** The index is as {@link IndexAdmin#describe} gives it. */
     FieldMeanings(JsonNode index) {
         this.settings = index.path("settings");
         collect(index.path("mappings"), "");

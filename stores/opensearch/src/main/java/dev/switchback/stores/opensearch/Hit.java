@@ -26,9 +26,9 @@ record Hit(String id, long version, boolean found, @Nullable String source) {
 
     Document document() {
         if (source == null) {
-            throw Fault.incomplete("the index keeps no _source");
+            throw ErrorReply.incomplete("the index keeps no _source");
         }
-        return new Document(id, version, source.equals(Tombstones.SOURCE) ? null : source);
+        return new Document(id, version, source.equals(TombstoneDocuments.SOURCE) ? null : source);
     }
 
     private static Hit read(JsonParser parser, byte[] body) {
@@ -43,7 +43,7 @@ record Hit(String id, long version, boolean found, @Nullable String source) {
                 case "_version" -> version = parser.getLongValue();
                 case "found" -> found = parser.getBooleanValue();
                 case "_source" -> source = rawObject(parser, body);
-                case "error" -> throw new Fault(503, parser.<JsonNode>readValueAsTree()).exception();
+                case "error" -> throw new ErrorReply(503, parser.<JsonNode>readValueAsTree()).exception();
                 default -> parser.skipChildren();
             }
         }

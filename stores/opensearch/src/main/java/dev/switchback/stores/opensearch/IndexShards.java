@@ -90,6 +90,6 @@ record IndexShards(int count, int pageSize, JsonNode statistics) {
     }
 
     private static RuntimeException silent() {
-        return Fault.incomplete("not every shard of the index answered");
+        return ErrorReply.incomplete("not every shard of the index answered");
     }
 }

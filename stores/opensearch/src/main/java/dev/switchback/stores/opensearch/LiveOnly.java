@@ -14,7 +14,7 @@ import tools.jackson.core.JsonToken;
  */
 final class LiveOnly {
     private static final String LIVE =
-            Tombstones.hiddenFrom(Reply.JSON.missingNode()).toString();
+            TombstoneDocuments.hiddenFrom(Reply.JSON.missingNode()).toString();
 
     /** Lucene would take a plain filter's exclusion out of the clause, and test it afterwards. */
     private static final String BEFORE =

@@ -30,11 +30,11 @@ final class Node {
 
     private final URI url;
     private final Supplier<HttpClient> http;
-    private final Credentials credentials;
+    private final ClusterCredentials credentials;
     private final Predicate<Node> isGivenUp;
 
     /** @param isGivenUp is asked again and again while a call is slow */
-    Node(URI url, Supplier<HttpClient> http, Credentials credentials, Predicate<Node> isGivenUp) {
+    Node(URI url, Supplier<HttpClient> http, ClusterCredentials credentials, Predicate<Node> isGivenUp) {
         this.url = url;
         this.http = http;
         this.credentials = credentials;
@@ -122,7 +122,8 @@ final class Node {
                         Kind.UNREACHABLE,
                         "search_credentials",
                         "TLS with " + url + " failed: " + cause.getMessage()
-                                + "; an agent trusts the certificates in the file that " + Credentials.CERTIFICATES
+                                + "; an agent trusts the certificates in the file that "
+                                + ClusterCredentials.CERTIFICATES
                                 + " names",
                         cause);
             case ConnectException _, HttpConnectTimeoutException _ ->

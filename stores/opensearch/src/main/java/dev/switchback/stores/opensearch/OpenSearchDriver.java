@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens OpenSearch clusters, with the passwords and certificates that this process's environment names. */
 public final class OpenSearchDriver implements SearchDriver {
-    private final Credentials credentials;
+    private final ClusterCredentials credentials;
     private @Nullable HttpClient http;
 
     public OpenSearchDriver() {
@@ -20,7 +20,7 @@ public final class OpenSearchDriver implements SearchDriver {
     }
 
     OpenSearchDriver(Map<String, String> environment) {
-        this.credentials = new Credentials(environment);
+        this.credentials = new ClusterCredentials(environment);
     }
 
     @Override

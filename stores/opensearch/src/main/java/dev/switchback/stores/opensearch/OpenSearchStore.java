@@ -5,8 +5,8 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.WriteAliases;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,22 +29,22 @@ final class OpenSearchStore implements SearchStore {
     private static final int IDS_PER_DELETE = 1000;
 
     private final Cluster cluster;
-    private final Indexes indexes;
+    private final IndexAdmin indexes;
     private final Creation creation;
-    private final Witnesses witnesses;
+    private final DiskAgeMarkers witnesses;
     private final Map<String, Primaries> primariesByAlias = new ConcurrentHashMap<>();
     private final Map<String, AliasSightings> sightingsByAlias = new ConcurrentHashMap<>();
 
     OpenSearchStore(Cluster cluster) {
         this.cluster = cluster;
-        this.indexes = new Indexes(cluster);
+        this.indexes = new IndexAdmin(cluster);
         this.creation = new Creation(cluster, indexes);
-        this.witnesses = new Witnesses(cluster);
+        this.witnesses = new DiskAgeMarkers(cluster);
     }
 
     @Override
     public Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample, Planned planned) {
-        return new Rehearsal(cluster, indexes, plan).run(first, sample, planned);
+        return new ScratchIndexTrial(cluster, indexes, plan).run(first, sample, planned);
     }
 
     @Override
@@ -74,7 +74,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void greet(String index) {
-        cluster.send(Call.get(Call.path(Indexes.ownAlias(index) + "-*", "/_alias")))
+        cluster.send(Call.get(Call.path(IndexAdmin.ownAlias(index) + "-*", "/_alias")))
                 .json();
     }
 
@@ -82,7 +82,7 @@ final class OpenSearchStore implements SearchStore {
     public void ping(IndexLayout layout) {
         IndexShards.ping(
                 cluster,
-                Indexes.ownAlias(layout),
+                IndexAdmin.ownAlias(layout),
                 witnesses.oneIdInEachShard(layout).size());
     }
 
@@ -98,20 +98,20 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Map<Integer, Refusal> write(IndexLayout layout, long door, List<Document> documents) {
-        return new Bulk(cluster, AliasDoors.alias(layout, door), documents).write();
+        return new Bulk(cluster, OpenSearchWriteAliases.alias(layout, door), documents).write();
     }
 
     @Override
     public boolean accepts(IndexLayout layout, long door, String source) {
         // An analyzer runs only on a document that really goes in.
-        Document hidden = new Document(Witnesses.TRIAL, 0, Tombstones.hiding(source));
-        return write(layout, door, List.of(hidden, new Document(Witnesses.TRIAL, 0, null)))
+        Document hidden = new Document(DiskAgeMarkers.TRIAL, 0, TombstoneDocuments.hiding(source));
+        return write(layout, door, List.of(hidden, new Document(DiskAgeMarkers.TRIAL, 0, null)))
                 .isEmpty();
     }
 
     @Override
-    public Doors doors(IndexLayout layout) {
-        return new AliasDoors(cluster, indexes, witnesses, layout);
+    public WriteAliases writeAliases(IndexLayout layout) {
+        return new OpenSearchWriteAliases(cluster, indexes, witnesses, layout);
     }
 
     @Override
@@ -125,7 +125,7 @@ final class OpenSearchStore implements SearchStore {
         documents.stream().filter(each -> each.source() != null).forEach(each -> planned.put(each.id(), each));
         Map<String, Set<String>> erased = cluster.onAny(node -> MultiGet.read(
                 node,
-                Indexes.ownAlias(layout),
+                IndexAdmin.ownAlias(layout),
                 List.copyOf(planned.keySet()),
                 stored -> isOurs.test(stored.version())
                         ? Set.of()
@@ -160,7 +160,7 @@ final class OpenSearchStore implements SearchStore {
         for (int from = 0; from < ids.size(); from += IDS_PER_DELETE) {
             ObjectNode query = Reply.JSON.createObjectNode();
             query.putObject("ids").putPOJO("values", ids.subList(from, Math.min(ids.size(), from + IDS_PER_DELETE)));
-            deleteAll(cluster, Indexes.ownAlias(layout), query, "");
+            deleteAll(cluster, IndexAdmin.ownAlias(layout), query, "");
         }
     }
 
@@ -185,18 +185,18 @@ final class OpenSearchStore implements SearchStore {
                 .json()
                 .path("_shards");
         if (shards.path("failed").asInt(0) > 0 || shards.path("successful").asInt(0) == 0) {
-            throw Fault.incomplete("not every shard of " + target + " was refreshed");
+            throw ErrorReply.incomplete("not every shard of " + target + " was refreshed");
         }
     }
 
     @Override
     public Result search(IndexLayout layout, Map<String, String> parameters, String body) {
-        return searchAnyCopy(layout, Searches.preferringPrimaries(parameters), body);
+        return searchAnyCopy(layout, AliasSearches.preferringPrimaries(parameters), body);
     }
 
     @Override
     public Result searchAnyCopy(IndexLayout layout, Map<String, String> parameters, String body) {
-        return Searches.run(primaries(layout), layout, parameters, body);
+        return AliasSearches.run(primaries(layout), layout, parameters, body);
     }
 
     @Override
@@ -207,7 +207,7 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public void closeRevived(String index, Predicate<LayoutId> gone) {
         indexes.layouts(index).stream()
-                .filter(held -> gone.test(new LayoutId(held.id())) && !Indexes.isClosed(held.index()))
+                .filter(held -> gone.test(new LayoutId(held.id())) && !IndexAdmin.isClosed(held.index()))
                 .forEach(held -> indexes.close(held.name()));
     }
 
@@ -215,7 +215,8 @@ final class OpenSearchStore implements SearchStore {
     public void hideTombstones(IndexLayout layout) {
         aliases(layout)
                 .hideTombstones(
-                        layout, sightingsByAlias.computeIfAbsent(Indexes.ownAlias(layout), _ -> new AliasSightings()));
+                        layout,
+                        sightingsByAlias.computeIfAbsent(IndexAdmin.ownAlias(layout), _ -> new AliasSightings()));
     }
 
     @Override
@@ -262,7 +263,8 @@ final class OpenSearchStore implements SearchStore {
         if (!superseded) {
             shutter(layout).open(layout);
         }
-        indexes.leave(layout, superseded, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+        indexes.leave(
+                layout, superseded, () -> deleteAll(cluster, layout.concreteIndex(), TombstoneDocuments.query(), ""));
     }
 
     private AliasShutter shutter(IndexLayout layout) {
@@ -275,19 +277,20 @@ final class OpenSearchStore implements SearchStore {
 
     private Primaries primaries(IndexLayout layout) {
         return primariesByAlias.computeIfAbsent(
-                Indexes.ownAlias(layout), _ -> new Primaries(cluster, witnesses, layout));
+                IndexAdmin.ownAlias(layout), _ -> new Primaries(cluster, witnesses, layout));
     }
 
     /** By query, which cannot create an index, and also finds a document that was written with a routing of its own. */
     static void deleteAll(Cluster cluster, String target, JsonNode query, String options) {
         refresh(cluster, target);
         Call call = Call.post(
-                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed" + Searches.AS_STORED + options),
+                Call.path(
+                        target, "/_delete_by_query?refresh=true&conflicts=proceed" + AliasSearches.AS_STORED + options),
                 Reply.JSON.createObjectNode().set("query", query));
         JsonNode outcome = cluster.send(call.within(SWEEP_LIMIT)).json();
         if (outcome.path("timed_out").asBoolean(false)
                 || !outcome.path("failures").isEmpty()) {
-            throw Fault.incomplete("not every shard of " + target + " deleted its documents");
+            throw ErrorReply.incomplete("not every shard of " + target + " deleted its documents");
         }
     }
 }

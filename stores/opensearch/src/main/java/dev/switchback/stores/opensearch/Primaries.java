@@ -31,21 +31,21 @@ final class Primaries {
     private static final String BARRIER_ID = "\0switchback-barrier";
 
     private final Cluster cluster;
-    private final Witnesses witnesses;
+    private final DiskAgeMarkers witnesses;
     private final IndexLayout layout;
     private volatile @Nullable String aliasForReads;
 
     /** The same, once the primaries have been refreshed through it. */
     private volatile @Nullable String refreshedAlias;
 
-    Primaries(Cluster cluster, Witnesses witnesses, IndexLayout layout) {
+    Primaries(Cluster cluster, DiskAgeMarkers witnesses, IndexLayout layout) {
         this.cluster = cluster;
         this.witnesses = witnesses;
         this.layout = layout;
     }
 
     static boolean isRunAlias(IndexLayout layout, String alias) {
-        return alias.startsWith(Indexes.ownAlias(layout) + RUN);
+        return alias.startsWith(IndexAdmin.ownAlias(layout) + RUN);
     }
 
     /** Their primaries were such at some moment of this call. */
@@ -61,7 +61,7 @@ final class Primaries {
                 try {
                     return read.apply(node, known);
                 } catch (StoreException e) {
-                    if (!e.code().equals(Fault.INDEX_MISSING)) {
+                    if (!e.code().equals(ErrorReply.INDEX_MISSING)) {
                         throw e;
                     }
                 }
@@ -104,8 +104,8 @@ final class Primaries {
         String alias = aliasOf(seenBy(node));
         if (!passesBarrier(node, alias)) {
             ArrayNode actions = Reply.JSON.createArrayNode();
-            Indexes.remove(actions, layout.concreteIndex(), Indexes.ownAlias(layout) + RUN + "*");
-            Indexes.add(actions, layout.concreteIndex(), alias, Indexes.hiding(Reply.JSON.missingNode()));
+            IndexAdmin.remove(actions, layout.concreteIndex(), IndexAdmin.ownAlias(layout) + RUN + "*");
+            IndexAdmin.add(actions, layout.concreteIndex(), alias, IndexAdmin.hiding(Reply.JSON.missingNode()));
             // Only this node need have it, which the barrier shows, so a silent one is not waited for.
             node.send(Call.post(
                             "/_aliases?timeout=1s",
@@ -143,7 +143,7 @@ final class Primaries {
                 .json()
                 .path("items");
         for (JsonNode item : items) {
-            Fault fault = new Fault(item.at("/update/status").asInt(0), item.at("/update/error"));
+            ErrorReply fault = new ErrorReply(item.at("/update/status").asInt(0), item.at("/update/error"));
             if (fault.isMissingIndex()) {
                 return false;
             }
@@ -157,7 +157,7 @@ final class Primaries {
 
     /** By this node's own routing, which only moves forward, and which the barrier has just followed. */
     private Runs seenBy(Node node) {
-        String own = Indexes.ownAlias(layout);
+        String own = IndexAdmin.ownAlias(layout);
         JsonNode routing = node.send(Call.get(Call.path(own, "/_search_shards?local=true&filter_path=shards")))
                 .json()
                 .path("shards");
@@ -204,16 +204,16 @@ final class Primaries {
 
     private String aliasOf(Runs runs) {
         byte[] names = new TreeMap<>(runs.primaries()).toString().getBytes(StandardCharsets.UTF_8);
-        return Indexes.ownAlias(layout)
+        return IndexAdmin.ownAlias(layout)
                 + RUN
                 + UUID.nameUUIDFromBytes(names).toString().replace("-", "");
     }
 
     private StoreException notRunning() {
-        return Fault.incomplete("not every shard of " + layout.concreteIndex() + " is running");
+        return ErrorReply.incomplete("not every shard of " + layout.concreteIndex() + " is running");
     }
 
     private StoreException changing() {
-        return Fault.incomplete("a shard of " + layout.concreteIndex() + " has changed its primary");
+        return ErrorReply.incomplete("a shard of " + layout.concreteIndex() + " has changed its primary");
     }
 }

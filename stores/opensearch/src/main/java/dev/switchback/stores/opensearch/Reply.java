@@ -84,11 +84,11 @@ record Reply(int status, byte[] body) {
         }
     }
 
-    Fault fault() {
+    ErrorReply fault() {
         try {
-            return new Fault(status, JSON.readTree(body).path("error"));
+            return new ErrorReply(status, JSON.readTree(body).path("error"));
         } catch (JacksonException _) {
-            return new Fault(status, JSON.missingNode());
+            return new ErrorReply(status, JSON.missingNode());
         }
     }
 

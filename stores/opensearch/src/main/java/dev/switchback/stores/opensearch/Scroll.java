@@ -25,7 +25,7 @@ final class Scroll implements AutoCloseable {
     Scroll(Cluster cluster, String index, String options, ObjectNode search) {
         this.cluster = cluster;
         this.index = index;
-        this.options = "&allow_partial_search_results=false" + Searches.AS_STORED + options;
+        this.options = "&allow_partial_search_results=false" + AliasSearches.AS_STORED + options;
         this.search = search.put("sort", "_doc")
                 .put("version", true)
                 .put("_source", search.path("_source").asBoolean(false))
@@ -41,7 +41,7 @@ final class Scroll implements AutoCloseable {
         List<Hit> hits = total < 0 ? cluster.onAny(node -> hitsOf(open(node))) : hitsOf(page(cluster::send, next));
         seen += hits.size();
         if (hits.isEmpty() && seen != total) {
-            throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
+            throw ErrorReply.incomplete("a scan saw " + seen + " of " + total + " documents");
         }
         return hits;
     }
@@ -74,7 +74,8 @@ final class Scroll implements AutoCloseable {
         return reply.stream(parser -> {
             JsonNode head = Reply.fieldsBefore("hits", parser);
             scrollId = head.path("_scroll_id").asString(scrollId);
-            Fault.requireEveryShard(head.path("_shards"), head.path("timed_out").asBoolean(false));
+            ErrorReply.requireEveryShard(
+                    head.path("_shards"), head.path("timed_out").asBoolean(false));
             total = Reply.fieldsBefore("hits", parser)
                     .path("total")
                     .path("value")

@@ -102,7 +102,9 @@ final class SlicedScan implements SearchStore.Scan {
             while (true) {
                 Scroll scroll = resting.poll();
                 List<Hit> hits = (scroll == null ? openNext() : read(scroll))
-                        .stream().filter(hit -> !Witnesses.isWitness(hit.id())).toList();
+                        .stream()
+                                .filter(hit -> !DiskAgeMarkers.isWitness(hit.id()))
+                                .toList();
                 if (!hits.isEmpty() || (resting.isEmpty() && unopened.isEmpty())) {
                     return hits.stream()
                             .map(hit -> new Listed(

@@ -5,7 +5,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.opensearch.Indexes.Held;
+import dev.switchback.stores.opensearch.IndexAdmin.Held;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,25 +15,26 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The aliases, and the stable alias's filter, that could not follow to the serving layout. They are kept, and their searches fail. */
-record StrandedAliases(Cluster cluster, Indexes indexes, IndexLayout layout) {
+record StrandedAliases(Cluster cluster, IndexAdmin indexes, IndexLayout layout) {
     private static final String DROPPED = "-was-dropped";
     private static final String CODE = "alias_fails";
 
     /** Those that the layout still has, before it is dropped. Their filters would be lost, and a write would make an index of their name. */
     void keep() {
         JsonNode index = indexes.describe(layout.concreteIndex()).path(layout.concreteIndex());
-        Map<String, JsonNode> stranded = Indexes.teamsAliases(layout.plan().index(), index);
-        if (stranded.isEmpty() || !Indexes.isOurs(layout, index)) {
+        Map<String, JsonNode> stranded = IndexAdmin.teamsAliases(layout.plan().index(), index);
+        if (stranded.isEmpty() || !IndexAdmin.isOurs(layout, index)) {
             return;
         }
         ObjectNode aliases = Reply.JSON.createObjectNode();
         // An alias may have only one index to write to, and still has the layout.
         stranded.forEach((alias, definition) -> aliases.set(
-                alias, Veil.SHUT.liftedFrom(definition).asObject().deepCopy().without(Indexes.WRITABLE)));
+                alias,
+                BlockingFilter.SHUT.liftedFrom(definition).asObject().deepCopy().without(IndexAdmin.WRITABLE)));
         try {
-            new DeadEnd(cluster, indexes, Indexes.ownAlias(layout) + DROPPED).give(aliases, index);
+            new ClosedIndex(cluster, indexes, IndexAdmin.ownAlias(layout) + DROPPED).give(aliases, index);
         } catch (StoreException e) {
-            if (!DeadEnd.wasRefused(e)) {
+            if (!ClosedIndex.wasRefused(e)) {
                 throw e;
             }
             veilOn(
@@ -58,28 +59,28 @@ record StrandedAliases(Cluster cluster, Indexes indexes, IndexLayout layout) {
     /** A full cluster makes no index, and dropping the layout is what gives it room. */
     private void veilOn(Held serving, Map<String, JsonNode> stranded) {
         ArrayNode actions = Reply.JSON.createArrayNode();
-        stranded.forEach((alias, definition) -> Indexes.add(
+        stranded.forEach((alias, definition) -> IndexAdmin.add(
                 actions,
                 serving.name(),
                 alias,
-                Veil.unsuited(layout.id().value())
-                        .over(Veil.SHUT.liftedFrom(definition), cluster, serving.name())
-                        .put(Indexes.WRITABLE, false)
-                        .retain("filter", "is_hidden", Indexes.WRITABLE)));
+                BlockingFilter.unsuited(layout.id().value())
+                        .over(BlockingFilter.SHUT.liftedFrom(definition), cluster, serving.name())
+                        .put(IndexAdmin.WRITABLE, false)
+                        .retain("filter", "is_hidden", IndexAdmin.WRITABLE)));
         indexes.applyDespiteBlocks(actions, List.of(serving));
     }
 
     /** Names some, for the layout that serves. */
     Optional<Blocker> notice() {
         JsonNode index = indexes.describe(layout.concreteIndex()).path(layout.concreteIndex());
-        return Indexes.teamsAliases(layout.plan().index(), index).entrySet().stream()
+        return IndexAdmin.teamsAliases(layout.plan().index(), index).entrySet().stream()
                 .flatMap(alias -> veiled(alias.getKey(), alias.getValue()).stream())
                 .findFirst()
                 .or(this::ofDroppedLayouts);
     }
 
     private Optional<Blocker> veiled(String alias, JsonNode definition) {
-        return Veil.unsuitedFilterIn(definition)
+        return BlockingFilter.unsuitedFilterIn(definition)
                 .map(filter -> Blocker.of(
                         CODE,
                         "the alias " + alias + " shows nothing, because its filter does not suit "
@@ -89,7 +90,7 @@ record StrandedAliases(Cluster cluster, Indexes indexes, IndexLayout layout) {
     }
 
     private Optional<Blocker> ofDroppedLayouts() {
-        String prefix = Indexes.ownAlias(layout.plan().index()) + "-";
+        String prefix = IndexAdmin.ownAlias(layout.plan().index()) + "-";
         return indexes.describe(prefix + "*" + DROPPED)
                 .propertyStream()
                 .filter(keeper -> keeper.getKey().substring(prefix.length()).matches("\\d+" + DROPPED)

@@ -8,7 +8,7 @@ import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.SearchStore.KeptFilter;
-import dev.switchback.stores.opensearch.Indexes.Held;
+import dev.switchback.stores.opensearch.IndexAdmin.Held;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Keeps what clients reach an index by on its serving layout: the stable alias, each alias that its team has added, and
  * its default search pipeline. The cluster itself is the record of them, so one that is added later is found too.
  */
-record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
+record UserAliases(Cluster cluster, IndexAdmin indexes, IndexPlan plan) {
     private static final String SEARCH_PIPELINE = "index.search.default_pipeline";
 
     static Blocker aliasIsIndex(String alias, String next) {
@@ -45,17 +45,17 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         if (!stillServing.getAsBoolean()) {
             return false;
         }
-        Held target = find(layouts, layout).orElseThrow(() -> Fault.missing(Indexes.ownAlias(layout)));
+        Held target = find(layouts, layout).orElseThrow(() -> ErrorReply.missing(IndexAdmin.ownAlias(layout)));
         passOnPipeline(layouts);
         ArrayNode actions = Reply.JSON.createArrayNode();
-        String marker = Indexes.ownAlias(layout) + Indexes.MARKER + epoch;
+        String marker = IndexAdmin.ownAlias(layout) + IndexAdmin.MARKER + epoch;
         moveMarker(actions, layouts, target, marker);
         if (serving(layouts).isEmpty()) {
             requireNameIsFree();
             place(actions, target, plan.alias(), lostStableAlias(kept, target));
         }
         serving(layouts)
-                .map(held -> Tombstones.usersPart(Veil.SHUT
+                .map(held -> TombstoneDocuments.usersPart(BlockingFilter.SHUT
                         .liftedFrom(held.index().path("aliases").path(plan.alias()))
                         .path("filter")))
                 .ifPresent(filter -> kept.keep(filter.isMissingNode() ? null : filter.toString()));
@@ -82,32 +82,32 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     /** Its filter may have been written for a layout that is gone. */
     private JsonNode lostStableAlias(KeptFilter kept, Held target) {
         ObjectNode lost = Reply.JSON.createObjectNode();
-        kept.read().ifPresent(filter -> lost.set("filter", Indexes.object(filter)));
+        kept.read().ifPresent(filter -> lost.set("filter", IndexAdmin.object(filter)));
         boolean refused = lost.has("filter")
-                && Veil.unsuitedFilterIn(lost).isEmpty()
+                && BlockingFilter.unsuitedFilterIn(lost).isEmpty()
                 && new AliasFit(cluster, plan.alias(), lost).isRefusedBy(target.name());
-        return refused ? Veil.unsuited(0).over(lost, cluster, target.name()) : lost;
+        return refused ? BlockingFilter.unsuited(0).over(lost, cluster, target.name()) : lost;
     }
 
     /** Each switch replaces the marker, also where the aliases stay. So a late call finds none to remove, and fails whole. */
     private void moveMarker(ArrayNode actions, List<Held> layouts, Held target, String marker) {
         for (Held each : layouts) {
-            String prefix = ownAlias(each) + Indexes.MARKER;
+            String prefix = ownAlias(each) + IndexAdmin.MARKER;
             each.index().path("aliases").propertyNames().stream()
                     .filter(alias -> alias.startsWith(prefix) && !alias.equals(marker))
-                    .forEach(
-                            alias -> Indexes.remove(actions, each.name(), alias).put("must_exist", true));
+                    .forEach(alias ->
+                            IndexAdmin.remove(actions, each.name(), alias).put("must_exist", true));
         }
         addMarker(actions, target, marker);
     }
 
     private static void addMarker(ArrayNode actions, Held target, String marker) {
         if (!target.has(marker)) {
-            Indexes.add(
+            IndexAdmin.add(
                     actions,
                     target.name(),
                     marker,
-                    Indexes.hiding(Reply.JSON.createObjectNode()).put(Indexes.WRITABLE, false));
+                    IndexAdmin.hiding(Reply.JSON.createObjectNode()).put(IndexAdmin.WRITABLE, false));
         }
     }
 
@@ -147,16 +147,16 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
 
     void hideTombstones(IndexLayout layout, AliasSightings sightings) {
         String name = layout.concreteIndex();
-        JsonNode index = cluster.send(Call.get(Call.path(Indexes.ownAlias(layout), "/_alias")))
+        JsonNode index = cluster.send(Call.get(Call.path(IndexAdmin.ownAlias(layout), "/_alias")))
                 .json()
                 .path(name);
         boolean serves = index.path("aliases").propertyNames().stream()
-                .anyMatch(alias -> alias.startsWith(Indexes.ownAlias(layout) + Indexes.MARKER));
+                .anyMatch(alias -> alias.startsWith(IndexAdmin.ownAlias(layout) + IndexAdmin.MARKER));
         ArrayNode actions = Reply.JSON.createArrayNode();
         sightings
                 .settled(aliasesOf(index))
-                .forEach((alias, found) -> Indexes.replace(
-                        actions, name, alias, found, serves ? whileServing(alias, found) : Indexes.hiding(found)));
+                .forEach((alias, found) -> IndexAdmin.replace(
+                        actions, name, alias, found, serves ? whileServing(alias, found) : IndexAdmin.hiding(found)));
         indexes.apply(actions);
     }
 
@@ -192,11 +192,11 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         List<Blocker> obstacles = new ArrayList<>();
         openAliasesOf(from).forEach((alias, definition) -> {
             if (to.has(alias)) {
-                Indexes.remove(actions, from.name(), alias).put("must_exist", true);
+                IndexAdmin.remove(actions, from.name(), alias).put("must_exist", true);
             } else if (all) {
                 onArrival(alias, definition, from, to, obstacles).ifPresent(moved -> {
                     // So that a late call fails, and brings back no alias that has been moved or removed since.
-                    Indexes.remove(actions, from.name(), alias).put("must_exist", true);
+                    IndexAdmin.remove(actions, from.name(), alias).put("must_exist", true);
                     place(actions, to, alias, moved);
                 });
             }
@@ -207,15 +207,16 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     /** Empty if it must stay behind. The stable alias follows every rollback, if need be with its filter set aside. */
     private Optional<JsonNode> onArrival(
             String alias, JsonNode definition, Held from, Held to, List<Blocker> obstacles) {
-        Veil awaitingIt = Veil.unsuited(to.id());
+        BlockingFilter awaitingIt = BlockingFilter.unsuited(to.id());
         if (awaitingIt.covers(definition)) {
             return Optional.of(awaitingIt.liftedFrom(definition));
         }
         if (to.id() < from.id() && alias.equals(plan.alias())) {
-            boolean fits = Veil.unsuitedFilterIn(definition).isPresent()
+            boolean fits = BlockingFilter.unsuitedFilterIn(definition).isPresent()
                     || obstacle(alias, definition.asObject().deepCopy().retain("filter"), from, to)
                             .isEmpty();
-            return Optional.of(fits ? definition : Veil.unsuited(from.id()).over(definition, cluster, to.name()));
+            return Optional.of(
+                    fits ? definition : BlockingFilter.unsuited(from.id()).over(definition, cluster, to.name()));
         }
         Optional<Blocker> obstacle = obstacle(alias, definition, from, to);
         obstacle.ifPresent(obstacles::add);
@@ -230,16 +231,16 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     }
 
     private void place(ArrayNode actions, Held on, String alias, JsonNode definition) {
-        Indexes.add(actions, on.name(), alias, whileServing(alias, definition));
+        IndexAdmin.add(actions, on.name(), alias, whileServing(alias, definition));
     }
 
     private void redefine(ArrayNode actions, Held on, String alias, JsonNode definition) {
-        Indexes.replace(actions, on.name(), alias, definition, whileServing(alias, definition));
+        IndexAdmin.replace(actions, on.name(), alias, definition, whileServing(alias, definition));
     }
 
     private ObjectNode whileServing(String alias, JsonNode definition) {
-        ObjectNode hiding = Indexes.hiding(definition);
-        return alias.equals(plan.alias()) ? hiding.put(Indexes.WRITABLE, false) : hiding;
+        ObjectNode hiding = IndexAdmin.hiding(definition);
+        return alias.equals(plan.alias()) ? hiding.put(IndexAdmin.WRITABLE, false) : hiding;
     }
 
     private void requireNameIsFree() {
@@ -276,11 +277,11 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
 
     /** Tells a pipeline that we have passed on from the layout's own. Not every pipeline's name could be an alias's. */
     private String copyMarker(Held layout, String pipeline) {
-        return ownAlias(layout) + Indexes.COPIED + Integer.toHexString(pipeline.hashCode());
+        return ownAlias(layout) + IndexAdmin.COPIED + Integer.toHexString(pipeline.hashCode());
     }
 
     private String ownAlias(Held layout) {
-        return Indexes.ownAlias(plan.index() + "-" + layout.id());
+        return IndexAdmin.ownAlias(plan.index() + "-" + layout.id());
     }
 
     private static Optional<String> pipelineOf(JsonNode index) {
@@ -302,13 +303,13 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     }
 
     private Map<String, JsonNode> aliasesOf(JsonNode index) {
-        return Indexes.teamsAliases(plan.index(), index);
+        return IndexAdmin.teamsAliases(plan.index(), index);
     }
 
     /** As they would be if they were not shut. */
     private Map<String, JsonNode> openAliasesOf(Held layout) {
         Map<String, JsonNode> aliases = aliasesOf(layout.index());
-        aliases.replaceAll((_, definition) -> Veil.SHUT.liftedFrom(definition));
+        aliases.replaceAll((_, definition) -> BlockingFilter.SHUT.liftedFrom(definition));
         return aliases;
     }
 }

@@ -6,7 +6,7 @@ import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.WriteAliases;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,7 @@ class AliasShutterTest extends OnAServer {
             assertThat(refusal.text()).contains("switchback-shop-is-suspended");
         }
         assertThat(behind.attempt("GET", "/_search", "").text()).doesNotContain("is-suspended");
-        assertThat(store.write(layout, Doors.FIRST, List.of(document("a", 1, "{}"))))
+        assertThat(store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, "{}"))))
                 .isEmpty();
         assertThat(scanned(store, layout, 1)).containsExactly("a");
 
@@ -92,7 +92,7 @@ class AliasShutterTest extends OnAServer {
         IndexLayout rebuilt = layout("depot", 2);
         store.create(rebuilt, () -> true);
         for (IndexLayout each : List.of(old, rebuilt)) {
-            store.write(each, Doors.FIRST, List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{}")));
+            store.write(each, WriteAliases.FIRST, List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{}")));
             store.refresh(each);
         }
         behind.call("PUT", "/depot-1/_alias/depot_red", "{'filter':{'term':{'team':'red'}}}");

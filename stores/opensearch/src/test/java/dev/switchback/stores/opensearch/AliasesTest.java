@@ -16,7 +16,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
-import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.WriteAliases;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -480,9 +480,9 @@ class AliasesTest extends OnAServer {
         store.create(layout, () -> true);
         store.write(
                 layout,
-                Doors.FIRST,
+                WriteAliases.FIRST,
                 List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{'team':'blue'}"), tombstone("gone", 1)));
-        store.witness(layout, Doors.FIRST, 0);
+        store.witness(layout, WriteAliases.FIRST, 0);
         return layout;
     }
 

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchStoreSpec;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException.Kind;
+import dev.switchback.stores.api.WriteAliases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ class ConnectingTest extends OnAServer {
             }
             assertThat(failure(() -> open(dead).refresh(layout)).kind()).isEqualTo(Kind.UNREACHABLE);
             SearchStore several = open(dead, failing.url(), server.url() + "/");
-            assertThat(several.write(layout, Doors.FIRST, many(1))).isEmpty();
+            assertThat(several.write(layout, WriteAliases.FIRST, many(1))).isEmpty();
             assertThat(several.read(layout, List.of("0"))).hasSize(1);
             assertThat(asked).hasValue(1);
         }
@@ -45,11 +45,11 @@ class ConnectingTest extends OnAServer {
         Path passwords = dir.resolve("passwords");
         try (Proxy proxy = Proxy.guarded(behind.direct, certificate, "agent:pä ss:word");
                 OpenSearchDriver untrusting =
-                        new OpenSearchDriver(Map.of(Credentials.PASSWORDS, passwords.toString()));
+                        new OpenSearchDriver(Map.of(ClusterCredentials.PASSWORDS, passwords.toString()));
                 OpenSearchDriver driver = new OpenSearchDriver(Map.of(
-                        Credentials.PASSWORDS,
+                        ClusterCredentials.PASSWORDS,
                         passwords.toString(),
-                        Credentials.CERTIFICATES,
+                        ClusterCredentials.CERTIFICATES,
                         certificate.toString()))) {
             String url = "https://agent@127.0.0.1:" + proxy.port();
             String byName = url.replace("127.0.0.1", "localhost");
@@ -65,9 +65,9 @@ class ConnectingTest extends OnAServer {
                     .hasMessageContaining("another user or password")
                     .hasMessageNotContaining("outdated");
             Files.writeString(passwords, "\uFEFF" + url + "/  pä ss:word\r\n\r\n# " + url + " outdated\r\n");
-            assertThat(guarded.write(layout, Doors.FIRST, many(1))).isEmpty();
+            assertThat(guarded.write(layout, WriteAliases.FIRST, many(1))).isEmpty();
             assertThat(failure(() -> untrusting.open(spec).refresh(layout)))
-                    .hasMessageContaining(Credentials.CERTIFICATES);
+                    .hasMessageContaining(ClusterCredentials.CERTIFICATES);
         }
     }
 }

@@ -29,7 +29,8 @@ final class Fixtures {
     final Cluster direct;
 
     Fixtures(String url, HttpClient http) {
-        this.direct = new Cluster(new SearchStoreSpec("direct", List.of(url)), () -> http, new Credentials(Map.of()));
+        this.direct =
+                new Cluster(new SearchStoreSpec("direct", List.of(url)), () -> http, new ClusterCredentials(Map.of()));
     }
 
     static String json(String text) {

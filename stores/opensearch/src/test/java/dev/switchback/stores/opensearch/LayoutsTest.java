@@ -8,9 +8,9 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
+import dev.switchback.stores.api.WriteAliases;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -51,8 +51,8 @@ class LayoutsTest extends OnAServer {
         store.drop(layout);
         store.leave(layout);
         List<Runnable> calls = List.of(
-                () -> store.write(layout, Doors.FIRST, List.of(document("a", 1, "{}"), tombstone("b", 1))),
-                () -> store.write(layout, Doors.FIRST, List.of(document("a", 1, "{\n}"))),
+                () -> store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, "{}"), tombstone("b", 1))),
+                () -> store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, "{\n}"))),
                 () -> store.delete(layout, List.of("a")),
                 () -> store.read(layout, List.of("a")),
                 () -> store.refresh(layout),
@@ -77,7 +77,8 @@ class LayoutsTest extends OnAServer {
             if (behind.indexes("tardy-*").isEmpty()) {
                 return true;
             }
-            assertThat(failure(() -> store.write(layout, Doors.FIRST, many(1))).code())
+            assertThat(failure(() -> store.write(layout, WriteAliases.FIRST, many(1)))
+                            .code())
                     .isEqualTo("index_missing");
             return false;
         };
@@ -95,7 +96,8 @@ class LayoutsTest extends OnAServer {
             return true;
         };
         failure(() -> store.create(layout, overtaken));
-        assertThat(failure(() -> store.write(layout, Doors.FIRST, many(1))).code())
+        assertThat(failure(() -> store.write(layout, WriteAliases.FIRST, many(1)))
+                        .code())
                 .isEqualTo("index_missing");
     }
 
@@ -106,7 +108,7 @@ class LayoutsTest extends OnAServer {
         store.create(layout("half", 2), () -> true);
         store.dropUnfinished("half", id -> id.value() < 3);
         assertThat(behind.indexes("half-*")).containsExactlyInAnyOrder("half-2", "half-3", "half-2-1");
-        assertThat(store.write(layout("half", 2), Doors.FIRST, many(1))).isEmpty();
+        assertThat(store.write(layout("half", 2), WriteAliases.FIRST, many(1))).isEmpty();
 
         store.drop(layout("half", 3));
         assertThat(behind.indexes("half-3*")).isEmpty();

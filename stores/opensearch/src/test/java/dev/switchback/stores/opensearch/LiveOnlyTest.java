@@ -6,8 +6,8 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.WriteAliases;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +29,7 @@ class LiveOnlyTest extends OnAServer {
         store.create(LAYOUT, () -> true);
         store.write(
                 LAYOUT,
-                Doors.FIRST,
+                WriteAliases.FIRST,
                 IntStream.range(0, 10_000)
                         .mapToObj(i -> i % 100 == 0
                                 ? tombstone("" + i, 1)

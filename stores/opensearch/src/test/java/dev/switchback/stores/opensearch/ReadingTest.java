@@ -11,9 +11,9 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.WriteAliases;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ class ReadingTest extends OnAServer {
     @Test
     void noSearchCountOrAggregationShowsATombstone() {
         IndexLayout layout = created("hidden");
-        store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
+        store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
         pointAlias(store, layout);
         store.refresh(layout);
         String body = store.search(
@@ -40,7 +40,7 @@ class ReadingTest extends OnAServer {
                         json("{'fields':['*'],'aggs':{'all':{'global':{}},'none':{'missing':{'field':'team'}}}}"))
                 .body();
         JsonNode found = Reply.JSON.readTree(body);
-        assertThat(body).doesNotContain(Tombstones.FIELD);
+        assertThat(body).doesNotContain(TombstoneDocuments.FIELD);
         assertThat(found.findValuesAsString("_id")).containsExactly("a");
         assertThat(found.at("/aggregations/all/doc_count").asInt()).isOne();
         assertThat(found.at("/aggregations/none/doc_count").asInt()).isZero();
@@ -60,7 +60,7 @@ class ReadingTest extends OnAServer {
         behind.call("GET", "/_cluster/health/down-1?wait_for_active_shards=1", "");
         List<Document> documents = many(20);
         List<Runnable> calls = List.of(
-                () -> store.write(layout, Doors.FIRST, documents),
+                () -> store.write(layout, WriteAliases.FIRST, documents),
                 () -> store.read(layout, documents.stream().map(Document::id).toList()),
                 () -> scanned(store, layout, 1),
                 () -> store.refresh(layout),
@@ -81,7 +81,7 @@ class ReadingTest extends OnAServer {
         List<Document> documents = IntStream.range(0, 40)
                 .mapToObj(i -> document("" + i, 1, "{'age':1" + " ".repeat(i < 20 ? 0 : 500_000) + "}"))
                 .toList();
-        store.write(layout, Doors.FIRST, documents);
+        store.write(layout, WriteAliases.FIRST, documents);
 
         List<Document> read = scanned(store, layout, 1, null);
         assertThat(read.size()).isEqualTo(40);
@@ -92,7 +92,7 @@ class ReadingTest extends OnAServer {
     void howeverManySlicesThereAreEachDocumentIsInOne() {
         IndexLayout layout = layout(building("sliced", "{'number_of_shards':3}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, many(200));
+        store.write(layout, WriteAliases.FIRST, many(200));
         for (int slices = 1; slices <= 10; slices++) {
             assertThat(scanned(store, layout, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
         }
@@ -102,7 +102,7 @@ class ReadingTest extends OnAServer {
     void threadsThatShareAScanReadEachDocumentOnce() {
         IndexLayout layout = layout(building("shared", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, many(333));
+        store.write(layout, WriteAliases.FIRST, many(333));
         Queue<Document> read = new ConcurrentLinkedQueue<>();
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
             read.addAll(page(scan));
@@ -119,7 +119,7 @@ class ReadingTest extends OnAServer {
     void aScanGivesDigestsOfSmallDocumentsAndKeepsNoPageOfLargeOnes() {
         IndexLayout layout = layout(building("digested", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, many(80));
+        store.write(layout, WriteAliases.FIRST, many(80));
         try (SearchStore.Scan scan = store.scanWithDigests(layout, 0, 1, null, () -> true)) {
             assertThat(scan.next())
                     .hasSize(4)
@@ -130,8 +130,8 @@ class ReadingTest extends OnAServer {
         }
 
         SearchStore.Mark mark = store.mark(layout);
-        store.write(layout, Doors.FIRST, List.of(document("large", 1, "{" + " ".repeat(9 << 20) + "}")));
-        store.write(layout, Doors.FIRST, many(80));
+        store.write(layout, WriteAliases.FIRST, List.of(document("large", 1, "{" + " ".repeat(9 << 20) + "}")));
+        store.write(layout, WriteAliases.FIRST, many(80));
         try (SearchStore.Scan scan = store.scanWithDigests(layout, 0, 1, mark, () -> true)) {
             assertThat(failure(() -> rest(scan)).code()).isEqualTo("too_large");
         }
@@ -142,10 +142,10 @@ class ReadingTest extends OnAServer {
     void documentsThatAreRewrittenDuringAScanAreNotMissed() {
         IndexLayout layout = layout(building("rewritten", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, many(200));
+        store.write(layout, WriteAliases.FIRST, many(200));
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
             List<Document> read = page(scan);
-            store.write(layout, Doors.FIRST, many(200));
+            store.write(layout, WriteAliases.FIRST, many(200));
             store.refresh(layout);
             read.addAll(rest(scan));
             assertThat(read).hasSizeGreaterThan(200).containsAll(many(200));
@@ -155,11 +155,11 @@ class ReadingTest extends OnAServer {
     @Test
     void aScanFromAMarkHasJustTheLaterWritesAndADeleteBreaksTheHistory() {
         IndexLayout layout = created("marked");
-        store.write(layout, Doors.FIRST, many(50));
+        store.write(layout, WriteAliases.FIRST, many(50));
         SearchStore.Mark mark = store.mark(layout);
         assertThat(scanned(store, layout, 3, mark)).isEmpty();
 
-        store.write(layout, Doors.FIRST, List.of(tombstone("1", 2)));
+        store.write(layout, WriteAliases.FIRST, List.of(tombstone("1", 2)));
         behind.call("PUT", "/marked-1/_doc/2?version_type=external_gte&version=1", "{'age':-2}");
         behind.call("PUT", "/marked-1/_doc/added", "{}");
         behind.call("POST", "/marked-1/_forcemerge?max_num_segments=1", "");
@@ -180,7 +180,7 @@ class ReadingTest extends OnAServer {
     void aScanThatMissedAPageDoesNotEnd() throws IOException {
         IndexLayout layout = layout(building("paged", "{'max_result_window':10}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, many(45));
+        store.write(layout, WriteAliases.FIRST, many(45));
         assertThat(scanned(store, layout, 2)).hasSize(45).doesNotHaveDuplicates();
         try (Proxy repeating = Proxy.plain(behind.direct, (_, body, forward) -> {
             Reply first = forward.apply(body);
@@ -194,7 +194,7 @@ class ReadingTest extends OnAServer {
     @Test
     void searchesKeepToTheAliasAndCoverEveryShard() throws IOException {
         IndexLayout layout = created("asked");
-        store.write(layout, Doors.FIRST, many(3));
+        store.write(layout, WriteAliases.FIRST, many(3));
         store.refresh(layout);
         for (String name :
                 List.of("scroll", "index", "ignore_unavailable", "allow_partial_search_results", "size=1&scroll")) {

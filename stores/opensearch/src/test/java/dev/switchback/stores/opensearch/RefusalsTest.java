@@ -6,9 +6,9 @@ import static dev.switchback.stores.opensearch.Fixtures.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.WriteAliases;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,8 @@ class RefusalsTest extends OnAServer {
         try (Proxy limit = Proxy.plain(
                 behind.direct,
                 (_, body, forward) -> body.length() > 1000 ? Proxy.reply(413, "") : forward.apply(body))) {
-            assertThat(open(limit.url()).write(layout, Doors.FIRST, documents)).containsOnlyKeys(1);
+            assertThat(open(limit.url()).write(layout, WriteAliases.FIRST, documents))
+                    .containsOnlyKeys(1);
         }
         assertThat(store.read(layout, List.of("a", "b", "c"))).containsOnlyKeys("a", "c");
     }
@@ -53,7 +54,7 @@ class RefusalsTest extends OnAServer {
     @Test
     void aScanKeepsItsScrollsNoLongerThanTheClusterAllows() throws IOException {
         IndexLayout layout = created("brief");
-        store.write(layout, Doors.FIRST, many(5));
+        store.write(layout, WriteAliases.FIRST, many(5));
         String refused =
                 json("{'error':{'reason':'This limit can be set by changing the [search.max_keep_alive] setting'}}");
         try (Proxy limit = Proxy.plain(

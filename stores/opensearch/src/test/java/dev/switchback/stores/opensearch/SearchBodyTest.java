@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore.Result;
+import dev.switchback.stores.api.WriteAliases;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -66,7 +66,8 @@ class SearchBodyTest extends OnAServer {
     @Test
     void tooManyBucketsAreTheQuerysFaultAndNoOutage() {
         IndexLayout layout = created("bucketed");
-        store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'age':1}"), document("b", 1, "{'age':100000}")));
+        store.write(
+                layout, WriteAliases.FIRST, List.of(document("a", 1, "{'age':1}"), document("b", 1, "{'age':100000}")));
         store.refresh(layout);
 
         Result result = search(layout, "{'size':0,'aggs':{'a':{'histogram':{'field':'age','interval':1}}}}");
@@ -78,7 +79,7 @@ class SearchBodyTest extends OnAServer {
     @Test
     void soAreTheMistakesThatOpenSearchAnswersWith500() {
         IndexLayout layout = created("mistaken");
-        store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'team':['red','blue']}")));
+        store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, "{'team':['red','blue']}")));
         store.refresh(layout);
 
         for (String mistake : List.of(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.WriteAliases;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,8 +20,8 @@ class SearchRoomTest extends OnAServer {
     void aReplyPastTheLimitIsRefusedAndOneWithNoRoomIsShed() throws Exception {
         IndexLayout layout = created("roomy");
         String large = "{'name':'" + "x ".repeat(2_500_000) + "'}";
-        store.write(layout, Doors.FIRST, List.of(document("a", 1, large)));
-        store.write(layout, Doors.FIRST, List.of(document("b", 1, large)));
+        store.write(layout, WriteAliases.FIRST, List.of(document("a", 1, large)));
+        store.write(layout, WriteAliases.FIRST, List.of(document("b", 1, large)));
         store.refresh(layout);
         Map<String, String> one = Map.of("size", "1");
 

@@ -13,9 +13,9 @@ import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Runs;
+import dev.switchback.stores.api.WriteAliases;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -213,7 +213,7 @@ class ThreeNodesTest {
         nodes.signal(idle, "STOP");
 
         // With a limit of its own that outlasts the test, so only a look at the node can end the wait.
-        Cluster cluster = new Cluster(spec(idle), () -> HTTP, new Credentials(Map.of()));
+        Cluster cluster = new Cluster(spec(idle), () -> HTTP, new ClusterCredentials(Map.of()));
         assertThat(cluster.send(Call.get("/paused-1/_count").within(Duration.ofHours(1)))
                         .isOk())
                 .isTrue();
@@ -223,7 +223,7 @@ class ThreeNodesTest {
         nodes.mend();
         nodes.cutOff(idle);
         awaitLossOf(idle);
-        failure(() -> store.doors(layout).close(Set.of(Doors.FIRST)));
+        failure(() -> store.writeAliases(layout).close(Set.of(WriteAliases.FIRST)));
     }
 
     @Test
@@ -276,7 +276,7 @@ class ThreeNodesTest {
     }
 
     private void write(SearchStore store, String id) {
-        assertThat(store.write(layout, Doors.FIRST, List.of(document(id, 1, "{}"))))
+        assertThat(store.write(layout, WriteAliases.FIRST, List.of(document(id, 1, "{}"))))
                 .isEmpty();
     }
 

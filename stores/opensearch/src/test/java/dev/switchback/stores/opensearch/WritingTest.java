@@ -10,11 +10,11 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
+import dev.switchback.stores.api.WriteAliases;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ class WritingTest extends OnAServer {
                 document("long", 1, "{'name':'" + "wörd ".repeat(1_000_000) + "'}"),
                 document("empty", 1, "{}"),
                 tombstone("gone", 1));
-        assertThat(store.write(layout, Doors.FIRST, documents)).isEmpty();
+        assertThat(store.write(layout, WriteAliases.FIRST, documents)).isEmpty();
         assertHolds(layout, documents);
         store.refresh(layout);
         assertHolds(layout, documents);
@@ -70,7 +70,7 @@ class WritingTest extends OnAServer {
         List<Document> documents = IntStream.range(0, ids.size())
                 .mapToObj(i -> document(ids.get(i), 1, "{'age':" + i + "}"))
                 .toList();
-        assertThat(store.write(layout, Doors.FIRST, documents)).isEmpty();
+        assertThat(store.write(layout, WriteAliases.FIRST, documents)).isEmpty();
         assertHolds(layout, documents);
         assertThat(scanned(store, layout, 3)).containsExactlyInAnyOrderElementsOf(ids);
         store.delete(layout, ids.subList(1, ids.size()));
@@ -92,7 +92,7 @@ class WritingTest extends OnAServer {
                 document("ours", 1, "{'switchback_deleted': true}"),
                 document("", 1, "{}"),
                 tombstone("é".repeat(257), 1));
-        Map<Integer, Refusal> refusals = store.write(layout, Doors.FIRST, documents);
+        Map<Integer, Refusal> refusals = store.write(layout, WriteAliases.FIRST, documents);
         assertThat(refusals).containsOnlyKeys(1, 2, 3, 4, 5, 6, 7, 8, 9);
         assertThat(refusals.values()).allMatch(Refusal.Rejected.class::isInstance);
         assertThat(List.of(1, 2, 3))
@@ -109,14 +109,17 @@ class WritingTest extends OnAServer {
     void aDeleteOutlivesTheServersMemoryOfItAndACrash() throws Exception {
         IndexLayout layout = layout(building("late", "{'gc_deletes':'0s'}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, Doors.FIRST, List.of(document("kept", 5, "{'age':5}"), document("gone", 5, "{'age':5}")));
-        store.write(layout, Doors.FIRST, List.of(tombstone("gone", 6)));
+        store.write(
+                layout,
+                WriteAliases.FIRST,
+                List.of(document("kept", 5, "{'age':5}"), document("gone", 5, "{'age':5}")));
+        store.write(layout, WriteAliases.FIRST, List.of(tombstone("gone", 6)));
         String history = store.mark(layout).history();
         server.killAndRestart();
         behind.attempt("GET", "/_cluster/health/late-1?wait_for_status=yellow&timeout=9s", "");
         assertThat(store.write(
                         layout,
-                        Doors.FIRST,
+                        WriteAliases.FIRST,
                         List.of(document("gone", 5, "{'age':5}"), tombstone("kept", 4), tombstone("gone", 6))))
                 .isEqualTo(Map.of(0, new Refusal.Conflict(6), 1, new Refusal.Conflict(5)));
         assertThat(scanned(store, layout, 1)).containsExactly("kept");
@@ -128,12 +131,13 @@ class WritingTest extends OnAServer {
         IndexLayout layout = created("blocked");
         for (String block : List.of("write", "read_only_allow_delete")) {
             behind.call("PUT", "/blocked-1/_settings", "{'index.blocks." + block + "':true}");
-            assertThat(failure(() -> store.write(layout, Doors.FIRST, many(2))).code())
+            assertThat(failure(() -> store.write(layout, WriteAliases.FIRST, many(2)))
+                            .code())
                     .isEqualTo(StoreException.REFUSES_WRITES);
             behind.call("PUT", "/blocked-1/_settings", "{'index.blocks." + block + "':false}");
         }
         behind.call("POST", "/blocked-1/_close", "");
-        failure(() -> store.write(layout, Doors.FIRST, many(2)));
+        failure(() -> store.write(layout, WriteAliases.FIRST, many(2)));
         failure(() -> store.search(layout, Map.of(), ""));
     }
 
@@ -148,17 +152,17 @@ class WritingTest extends OnAServer {
         store.create(layout, () -> true);
         Document odd = document("odd", 1, "{'title':'" + "a1b2c3d4".repeat(16) + " checksum'}");
 
-        assertThat(store.write(layout, Doors.FIRST, List.of(document("plain", 1, "{'title':'plain'}"), odd)))
+        assertThat(store.write(layout, WriteAliases.FIRST, List.of(document("plain", 1, "{'title':'plain'}"), odd)))
                 .containsOnlyKeys(1);
         assertThat(store.read(layout, List.of("plain", "odd"))).containsOnlyKeys("plain");
 
-        assertThat(store.accepts(layout, Doors.FIRST, odd.source())).isFalse();
-        assertThat(store.accepts(layout, Doors.FIRST, json("{'switchback_deleted':false}")))
+        assertThat(store.accepts(layout, WriteAliases.FIRST, odd.source())).isFalse();
+        assertThat(store.accepts(layout, WriteAliases.FIRST, json("{'switchback_deleted':false}")))
                 .isFalse();
-        assertThat(store.accepts(layout, Doors.FIRST, json("{'title':'tried'}")))
+        assertThat(store.accepts(layout, WriteAliases.FIRST, json("{'title':'tried'}")))
                 .isTrue();
-        assertThat(store.read(layout, List.of(Witnesses.TRIAL))
-                        .get(Witnesses.TRIAL)
+        assertThat(store.read(layout, List.of(DiskAgeMarkers.TRIAL))
+                        .get(DiskAgeMarkers.TRIAL)
                         .source())
                 .isNull();
     }
@@ -171,7 +175,8 @@ class WritingTest extends OnAServer {
         try (Proxy once = Proxy.plain(
                 behind.direct,
                 (_, body, forward) -> first.getAndSet(false) ? Proxy.reply(200, failed) : forward.apply(body))) {
-            assertThat(open(once.url()).write(layout, Doors.FIRST, many(1))).isEmpty();
+            assertThat(open(once.url()).write(layout, WriteAliases.FIRST, many(1)))
+                    .isEmpty();
         }
         assertThat(store.read(layout, List.of("0"))).containsOnlyKeys("0");
     }
@@ -189,9 +194,10 @@ class WritingTest extends OnAServer {
                 });
                 Proxy always =
                         Proxy.plain(behind.direct, (_, _, _) -> Proxy.reply(200, json("{'items':[" + busy + "]}")))) {
-            assertThat(open(once.url()).write(layout, Doors.FIRST, many(2))).isEmpty();
+            assertThat(open(once.url()).write(layout, WriteAliases.FIRST, many(2)))
+                    .isEmpty();
             assertThat(store.read(layout, List.of("0", "1"))).containsOnlyKeys("1");
-            assertThat(failure(() -> open(always.url()).write(layout, Doors.FIRST, many(1)))
+            assertThat(failure(() -> open(always.url()).write(layout, WriteAliases.FIRST, many(1)))
                             .kind())
                     .isEqualTo(Kind.LOST);
         }

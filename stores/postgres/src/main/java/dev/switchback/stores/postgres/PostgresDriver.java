@@ -24,23 +24,23 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.PortClaims;
-import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SearchPath;
-import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
+import dev.switchback.stores.postgres.jdbc.ChangePollers;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Place;
-import dev.switchback.stores.postgres.jdbc.Pulse;
-import dev.switchback.stores.postgres.jdbc.Pulses;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -49,10 +49,10 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.move.LastWrites;
-import dev.switchback.stores.postgres.move.PostgresRemnant;
+import dev.switchback.stores.postgres.move.PostgresLeftovers;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.move.Sealing;
-import dev.switchback.stores.postgres.move.SpareRemnant;
+import dev.switchback.stores.postgres.move.SpareLeftovers;
 import dev.switchback.stores.postgres.move.Takeover;
 import dev.switchback.stores.postgres.plan.Amender;
 import dev.switchback.stores.postgres.plan.DirectWriters;
@@ -70,10 +70,10 @@ import dev.switchback.stores.postgres.plan.ReshapeOutline;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import dev.switchback.stores.postgres.plan.WalAdvice;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
-import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.shard.Survivor;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
@@ -90,7 +90,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresDriver implements StoreDriver {
     private volatile PortClaims claims = _ -> PortBackends.NONE;
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
-    private final Pulses pulses = new Pulses();
+    private final ChangePollers pulses = new ChangePollers();
 
     @Override
     public Slicing inspect(Inspection.OfDataset request) {
@@ -123,7 +123,7 @@ public final class PostgresDriver implements StoreDriver {
         Names names = Names.of(request.plan().dataset());
         inspector.onEveryShard(request.store(), (session, shard) -> {
             if (Installed.exists(session, names)) {
-                Shelf.requireDrops(session, names);
+                DeferredDrops.requireDrops(session, names);
                 SearchPath.requireSafe(
                         session, Installed.require(session, names).tables());
                 Orphans.requireNoneKeyless(session, request);
@@ -176,7 +176,7 @@ public final class PostgresDriver implements StoreDriver {
                         outline.steps(),
                         rehearsals.stream()
                                 .flatMap(each ->
-                                        Stream.concat(each.dependents().stream(), each.handover().warnings().stream()))
+                                        Stream.concat(each.dependents().stream(), each.tableSwap().warnings().stream()))
                                 .distinct()
                                 .toList(),
                         outline.notes(),
@@ -272,11 +272,11 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
-                site(dataset, dataset.store(), shard, null),
+                datasetShard(dataset, dataset.store(), shard, null),
                 () -> IntStream.range(0, dataset.store().shards().size())
-                        .mapToObj(each -> site(dataset, dataset.store(), each, null))
+                        .mapToObj(each -> datasetShard(dataset, dataset.store(), each, null))
                         .toList(),
-                Ending.BY_ITSELF,
+                CommitMode.BY_ITSELF,
                 orders -> giveLastWrites(orders, shard));
     }
 
@@ -286,7 +286,7 @@ public final class PostgresDriver implements StoreDriver {
             Survivor survivor = survivor(dataset, shard);
             survivor.missedEnd(leftovers)
                     .ifPresent(end -> new LastWrites(
-                                    survivor.site(),
+                                    survivor.datasetShard(),
                                     IntStream.range(
                                                     0,
                                                     leftovers.store().shards().size())
@@ -298,11 +298,12 @@ public final class PostgresDriver implements StoreDriver {
 
     private Survivor survivor(DatasetOrders dataset, int shard) {
         return new Survivor(
-                site(dataset, dataset.store(), shard, null), dataset.store().shardName(shard));
+                datasetShard(dataset, dataset.store(), shard, null),
+                dataset.store().shardName(shard));
     }
 
-    private Site siteOfRemnant(DatasetOrders dataset, Leftovers leftovers, int shard) {
-        return site(
+    private DatasetShard siteOfRemnant(DatasetOrders dataset, Leftovers leftovers, int shard) {
+        return datasetShard(
                 dataset,
                 leftovers.store(),
                 shard,
@@ -311,23 +312,24 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Feed openFeed(String dataset, Feeders feeders, int shard, String index) {
-        Site site =
-                new Site(server(dataset, feeders.store(), shard, null), Names.of(dataset), feeders.slicing(), shard);
-        return new PostgresFeed(site, pulse(feeders.store(), shard), index);
+        DatasetShard datasetShard = new DatasetShard(
+                server(dataset, feeders.store(), shard, null), Names.of(dataset), feeders.slicing(), shard);
+        return new PostgresFeed(datasetShard, pulse(feeders.store(), shard), index);
     }
 
     @Override
     public void forEachDocument(IndexInspection request, List<List<String>> keys, Consumer<Feed.Entry> each) {
         for (int shard = 0; shard < request.tables().shards().size(); shard++) {
-            Site site = siteOf(request, shard);
-            try (Session session = site.server().background()) {
-                new FeedInstaller(site).forEachDocument(session, request.plan(), keys, each);
+            DatasetShard datasetShard = siteOf(request, shard);
+            try (Session session = datasetShard.server().background()) {
+                new FeedInstaller(datasetShard).forEachDocument(session, request.plan(), keys, each);
             }
         }
     }
 
-    private Site siteOf(IndexInspection request, int shard) {
-        return new Site(server(request.tables(), shard), Names.of(request.plan().dataset()), request.slicing(), shard);
+    private DatasetShard siteOf(IndexInspection request, int shard) {
+        return new DatasetShard(
+                server(request.tables(), shard), Names.of(request.plan().dataset()), request.slicing(), shard);
     }
 
     @Override
@@ -351,7 +353,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PostgresSide openSide(DatasetOrders dataset, int link, boolean old) {
-        return side(dataset, link, old, Ending.BY_ITSELF);
+        return side(dataset, link, old, CommitMode.BY_ITSELF);
     }
 
     @Override
@@ -359,16 +361,16 @@ public final class PostgresDriver implements StoreDriver {
         return side(dataset, link, false, new Sealing(Names.of(dataset.name()), link, committer));
     }
 
-    private PostgresSide side(DatasetOrders dataset, int link, boolean old, Ending ending) {
-        Site site = siteOfSide(dataset, link, old);
+    private PostgresSide side(DatasetOrders dataset, int link, boolean old, CommitMode ending) {
+        DatasetShard datasetShard = siteOfSide(dataset, link, old);
         Link ends = dataset.slicing().link(link);
         return new PostgresSide(
-                site,
+                datasetShard,
                 Move.of(dataset, link, old),
                 link,
                 ending,
                 new Takeover(
-                        site,
+                        datasetShard,
                         each -> siteOfSide(dataset, each, !old),
                         Objects.requireNonNullElse(
                                 Objects.requireNonNull(Objects.requireNonNull(dataset.migration())
@@ -379,7 +381,7 @@ public final class PostgresDriver implements StoreDriver {
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
     }
 
-    private Site siteOfSide(DatasetOrders dataset, int link, boolean old) {
+    private DatasetShard siteOfSide(DatasetOrders dataset, int link, boolean old) {
         Move move = Move.of(dataset, link, old);
         MoveOrders orders = Objects.requireNonNull(
                 Objects.requireNonNull(dataset.migration()).move());
@@ -391,7 +393,7 @@ public final class PostgresDriver implements StoreDriver {
                         move.shard(),
                         move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
-        return new Site(server, Names.of(dataset.name()), own, move.shard());
+        return new DatasetShard(server, Names.of(dataset.name()), own, move.shard());
     }
 
     @Override
@@ -399,7 +401,7 @@ public final class PostgresDriver implements StoreDriver {
         MigrationOrders migration = dataset.migration();
         if (migration == null || migration.move() == null) {
             return List.of(PostgresWatch.ofShard(
-                    site(dataset, dataset.store(), shard, null), pulse(dataset.store(), shard), migration));
+                    datasetShard(dataset, dataset.store(), shard, null), pulse(dataset.store(), shard), migration));
         }
         return List.of(
                 watchSide(openSide(dataset, shard, true), dataset.store()),
@@ -407,31 +409,32 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     private Watch watchSide(PostgresSide side, StoreSpec store) {
-        return PostgresWatch.ofLink(side.site(), pulse(store, side.site().index()), side.link());
+        return PostgresWatch.ofLink(
+                side.datasetShard(), pulse(store, side.datasetShard().index()), side.link());
     }
 
-    private Pulse pulse(StoreSpec store, int shard) {
+    private ChangePoller pulse(StoreSpec store, int shard) {
         return pulses.of(server(store, shard));
     }
 
     @Override
-    public Remnant openRemnant(DatasetOrders dataset, int shard) {
+    public MoveLeftovers openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
-        Remnant remnant = new PostgresRemnant(
+        MoveLeftovers moveLeftovers = new PostgresLeftovers(
                 siteOfRemnant(dataset, leftovers, shard),
                 moving -> moving.isOld() == leftovers.contracted()
                         && moving.layout().value() <= leftovers.move().value(),
                 false);
-        return new SpareRemnant(
-                remnant,
+        return new SpareLeftovers(
+                moveLeftovers,
                 leftovers,
                 IntStream.range(0, dataset.store().shards().size())
                         .mapToObj(index -> survivor(dataset, index))
                         .toList());
     }
 
-    private Site site(DatasetOrders dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {
-        return new Site(
+    private DatasetShard datasetShard(DatasetOrders dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {
+        return new DatasetShard(
                 server(dataset.name(), store, shard, replacing), Names.of(dataset.name()), dataset.slicing(), shard);
     }
 

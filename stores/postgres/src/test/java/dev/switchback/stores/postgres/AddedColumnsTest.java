@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.AddedColumns;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -20,7 +20,7 @@ class AddedColumnsTest {
             {"add": "ALTER TABLE people ADD email text, ADD phone text",
              "create": "CREATE TABLE persons (id integer PRIMARY KEY, email text, phone text)",
              "tables": {"persons": {"record_key": ["id"]}}, "record": "TABLE persons"}"""));
-    private static final Doomed PHONE = new Doomed("public.people", "phone");
+    private static final DropTarget PHONE = new DropTarget("public.people", "phone");
 
     private Rig own;
     private Rig other;
@@ -51,12 +51,15 @@ class AddedColumnsTest {
         assertThat(unusedOnOwn()).containsExactly(PHONE);
     }
 
-    private List<Doomed> unusedOnOwn() {
-        Installed installed = own.site().installed().orElseThrow();
-        Site second = new Site(
-                other.site().server(), other.site().names(), other.site().slicing(), 1);
-        return new AddedColumns(own.site(), installed, Rig.PATIENT)
-                .sealUnused(installed.expansion().addedColumns(), () -> List.of(own.site(), second));
+    private List<DropTarget> unusedOnOwn() {
+        Installed installed = own.datasetShard().installed().orElseThrow();
+        DatasetShard second = new DatasetShard(
+                other.datasetShard().server(),
+                other.datasetShard().names(),
+                other.datasetShard().slicing(),
+                1);
+        return new AddedColumns(own.datasetShard(), installed, Rig.PATIENT)
+                .sealUnused(installed.expansion().addedColumns(), () -> List.of(own.datasetShard(), second));
     }
 
     private static Rig shard() throws SQLException {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -102,7 +102,7 @@ class AlteredTablesTest {
     void oneThatGetsThroughStopsWritesRatherThanMirrorTheWrongColumns() throws SQLException {
         try (Rig rig = migrated(SPLIT)) {
             rig.database.write("UPDATE staff SET pay = pay");
-            rig.database.alter(Pins.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
+            rig.database.alter(PinnedViews.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
             rig.database.alter("ALTER TABLE staff DROP name CASCADE");
 
             assertThatThrownBy(() -> rig.database.write("UPDATE staff SET pay = '[]'"))

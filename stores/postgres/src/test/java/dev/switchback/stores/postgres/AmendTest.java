@@ -7,12 +7,12 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Staging;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AmendTest {
     private static final String TABLES = "{\"boxes\": [\"id\"], \"parts\": [\"box\"]}";
     private static final String AS_THE_THIRD_RELEASE =
-            Names.of(Fixtures.DATASET).scope().fill("COMMENT ON SCHEMA ${code} IS '{\"format\": 3}';");
+            Names.of(Fixtures.DATASET).template().fill("COMMENT ON SCHEMA ${code} IS '{\"format\": 3}';");
     private static final String BOXES = """
             CREATE TABLE boxes (id integer PRIMARY KEY, label text, weight integer);
             CREATE TABLE parts (box integer NOT NULL, n integer, size integer, PRIMARY KEY (box, n));
@@ -149,7 +149,7 @@ class AmendTest {
     @Test
     void anAuthorityThatAReadmitHasYetToOpenKeepsTheValuesThatItOwes() throws SQLException {
         try (MoveRig rig = moving()) {
-            Scope names = Names.of(Fixtures.DATASET).scope();
+            SqlTemplate names = Names.of(Fixtures.DATASET).template();
             rig.forgetTheOldRun();
             rig.readmit().awaitRoutes();
             rig.old.alter(
@@ -375,7 +375,7 @@ class AmendTest {
     @Test
     void theServersColumnStampThatEarlierFunctionsNotedIsNoChange() throws SQLException {
         try (Rig rig = replacingBoxes()) {
-            rig.database.alter(Names.of(Fixtures.DATASET).scope().fill("""
+            rig.database.alter(Names.of(Fixtures.DATASET).template().fill("""
                     INSERT INTO ${code}.agreed (holder, kind, name, definition, root)
                     VALUES ('public.boxes', 'setting of', 'id: pg_attver', '(pg_attver = ''1'')', 'public.boxes');
                     COMMENT ON SCHEMA ${code} IS '{"format": 3}'"""));
@@ -391,7 +391,7 @@ class AmendTest {
                     UPDATE boxes SET colour = 'red' WHERE id = 1; UPDATE parts SET grade = 7 WHERE box = 1""");
             List<Blocker> faults = rig.mirror().faults();
 
-            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
             assertThat(rig.mirror().faults()).isEqualTo(faults).hasSize(1);
             rig.put("1", "{\"weight\": 9, \"parts\": [{\"n\": 1, \"size\": 2}]}");
@@ -406,7 +406,7 @@ class AmendTest {
             rig.old.alter(AS_THE_THIRD_RELEASE + """
                     ALTER TABLE parts ADD grade integer; UPDATE parts SET grade = 7 WHERE box = 1; CREATE INDEX by_label ON boxes (label)""");
 
-            rig.awaitUntil(() -> formatOf(rig.old) == Stamp.FORMAT);
+            rig.awaitUntil(() -> formatOf(rig.old) == CodeVersion.FORMAT);
 
             rig.old.write("UPDATE parts SET size = 8");
             assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("grade", "by_label");
@@ -425,14 +425,14 @@ class AmendTest {
             rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
                     {"create": "CREATE TABLE tasks (id integer PRIMARY KEY, tries integer)", "tables": {"tasks": {"record_key": ["id"]}},
                      "record": "SELECT t.* FROM tasks t WHERE t::text <> ')'"}""")));
-            String asTheSecondRelease = Names.of(Fixtures.DATASET).scope().fill("""
+            String asTheSecondRelease = Names.of(Fixtures.DATASET).template().fill("""
                     COMMENT ON SCHEMA ${code} IS '{"format": 2}'; ALTER TABLE ${code}.agreed RENAME TO noted_facts;
                     CREATE VIEW ${code}.sealed AS SELECT holder AS relation, kind, name FROM ${code}.noted_facts;""");
             rig.database.alter((format == 2 ? asTheSecondRelease : AS_THE_THIRD_RELEASE) + """
                     ALTER TABLE jobs ADD note text NOT NULL DEFAULT '', ADD CONSTRAINT few CHECK (tries < 99);
                     ALTER TABLE tasks ADD note text NOT NULL DEFAULT ''; UPDATE tasks SET note = 'kept' WHERE id = 1""");
 
-            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
             assertThat(rig.mirror().faults().toString()).contains("jobs gained the column note", "tasks gained", "few");
             assertThat(rig.put("1", "{\"tries\": 5}").record()).isEqualTo("{\"id\":1,\"tries\":5}");
@@ -449,7 +449,7 @@ class AmendTest {
         try (Rig rig = replacingBoxes()) {
             rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes RENAME %s TO %s".formatted(was, now));
 
-            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
             assertThat(rig.mirror().faults().toString()).contains(was + " was renamed to " + now);
             rig.database.write("UPDATE boxes SET weight = 77 WHERE %s IS NOT NULL".formatted(now));
@@ -471,7 +471,7 @@ class AmendTest {
             rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE " + change);
             List<Blocker> faults = rig.mirror().faults();
 
-            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
             assertThat(rig.mirror().faults()).isEqualTo(faults).isNotEmpty();
             assertThat(rig.patch("1", "{\"parts\": " + parts + "}").record()).contains(parts);
@@ -491,7 +491,7 @@ class AmendTest {
                      "record": "SELECT id, tries FROM tasks JOIN runs USING (id)"}""")));
             rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE tasks ADD tries text DEFAULT 'other'");
 
-            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
             assertThat(rig.mirror().faults().toString()).contains("tasks gained the column tries");
             assertThat(rig.put("1", "{\"tries\": 5}").record()).isEqualTo("{\"id\":1,\"tries\":5}");
@@ -502,21 +502,21 @@ class AmendTest {
     @Test
     void butItWaitsForTheRemovalWhereAColumnWasDropped() throws SQLException {
         try (Rig rig = replacingBoxes()) {
-            rig.database.alter(Pins.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
+            rig.database.alter(PinnedViews.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
             rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes DROP label CASCADE");
 
             assertThat(formatOf(rig.refit().database)).isEqualTo(3);
 
             assertThatThrownBy(() -> rig.database.write("UPDATE boxes SET weight = 1"))
                     .hasMessageContaining("switchback");
-            assertThat(formatOf(rig.discard().database)).isEqualTo(Stamp.FORMAT);
+            assertThat(formatOf(rig.discard().database)).isEqualTo(CodeVersion.FORMAT);
         }
     }
 
     private static int formatOf(Database shard) {
         Names names = Names.of(Fixtures.DATASET);
         try {
-            return Stamp.parse(shard.texts(Stamp.query(names)).getFirst(), names)
+            return CodeVersion.parse(shard.texts(CodeVersion.query(names)).getFirst(), names)
                     .format();
         } catch (SQLException e) {
             throw new IllegalStateException(e);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.LoneDump;
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -63,10 +63,11 @@ class BackupTest {
 
                 String us = rig.database.texts("SELECT current_user").getFirst();
                 rig.database.alter("ALTER TABLE accounts OWNER TO CURRENT_USER");
-                try (Session session = rig.site().server().background()) {
-                    Neighbours neighbours = new Neighbours(session, rig.site().names());
-                    for (int look = 0; look < 20 && session.isTrue("SELECT " + neighbours.behind()); look++) {
-                        neighbours.follow();
+                try (Session session = rig.datasetShard().server().background()) {
+                    DumpAndPublicationRights rights = new DumpAndPublicationRights(
+                            session, rig.datasetShard().names());
+                    for (int look = 0; look < 20 && session.isTrue("SELECT " + rights.behind()); look++) {
+                        rights.follow();
                     }
                 }
                 assertThat(rig.database.texts(

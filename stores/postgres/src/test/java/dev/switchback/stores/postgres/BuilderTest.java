@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.move.Builder;
 import dev.switchback.stores.postgres.sql.Names;
 import java.net.URI;
@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Timeout;
 class BuilderTest {
     private static final Names NAMES = Names.of(Fixtures.DATASET);
     private static final String SCHEMA = "CREATE TABLE t (n int); CREATE TABLE built (builder text)";
-    private static final Transplant.Index INDEX =
-            new Transplant.Index("public.\"T n\"", "CREATE UNIQUE INDEX CONCURRENTLY \"T n\" ON public.t (n)");
+    private static final MoveSchema.Index INDEX =
+            new MoveSchema.Index("public.\"T n\"", "CREATE UNIQUE INDEX CONCURRENTLY \"T n\" ON public.t (n)");
     private static final String INDEXES =
             "SELECT indexrelid::regclass || ' ' || indisvalid FROM pg_index WHERE indrelid = 't'::regclass";
 

@@ -15,16 +15,16 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
 import dev.switchback.stores.postgres.move.PostgresOutbox;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.PostgresShard;
-import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -41,7 +41,7 @@ import tools.jackson.databind.JsonNode;
 /** A commit whose wait for a synchronous standby is cancelled succeeds with only a warning, and acknowledges nothing. */
 class CancelledCommitTest {
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String CANCEL = "pg_cancel_backend";
     private static final String COMMITS_AT_ONCE =
             "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET synchronous_commit = local', current_database()); END $$";
@@ -148,7 +148,7 @@ class CancelledCommitTest {
         OwnServers.run(() -> {
             try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
                 Feed feed = Indexed.feed(rig);
-                Authority authority = new PostgresShard(rig.site()).authority();
+                Authority authority = new PostgresShard(rig.datasetShard()).authority();
                 rig.database.write("UPDATE items SET code = 'earlier' WHERE id = 1");
                 beat(rig);
                 waitForStandby(rig.database, true);
@@ -201,7 +201,7 @@ class CancelledCommitTest {
 
     /** As an agent's does five times a second. */
     private static void beat(Rig rig) {
-        Pulse pulse = new Pulse(rig.site().server());
+        ChangePoller pulse = new ChangePoller(rig.datasetShard().server());
         List<String> none = List.of();
         Subjects nothing = new Subjects(none, none, none, none, none, none, none, none, none);
         try (var _ = pulse.listen(nothing, null, () -> {})) {
@@ -225,7 +225,7 @@ class CancelledCommitTest {
                 while (rig.database.texts(waiting).isEmpty()) {
                     Thread.sleep(10);
                 }
-                Unconfirmed.note(rig.site().server(), rig.site().names(), new String[] {"1"}, false);
+                Unconfirmed.note(rig.datasetShard().server(), rig.datasetShard().names(), new String[] {"1"}, false);
                 assertThat(rig.get("1").record()).contains("c1");
 
                 while (!write.isDone()) {
@@ -302,7 +302,7 @@ class CancelledCommitTest {
                         StoreException.Kind.NOT_READY,
                         rig.database,
                         CANCEL,
-                        () -> rig.site().installed());
+                        () -> rig.datasetShard().installed());
             }
         });
     }
@@ -320,8 +320,9 @@ class CancelledCommitTest {
                 assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> landed(outbox, parcel));
 
                 try (Server server = new Server(mirror.url())) {
-                    Site site = ((PostgresSide) rig.side(false)).site();
-                    Outbox other = new PostgresOutbox(new Site(server, site.names(), site.slicing(), 0), 0);
+                    DatasetShard datasetShard = ((PostgresSide) rig.side(false)).datasetShard();
+                    Outbox other = new PostgresOutbox(
+                            new DatasetShard(server, datasetShard.names(), datasetShard.slicing(), 0), 0);
                     assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> landed(other, parcel));
                     waitForStandby(mirror, false);
                     other.land(parcel);

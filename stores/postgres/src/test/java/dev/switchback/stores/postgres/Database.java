@@ -107,7 +107,7 @@ final class Database implements AutoCloseable {
     /** This too ends every session, since a database can be copied only while it has none. */
     Backup backUp() throws SQLException {
         // Recovery would empty it, since it is unlogged.
-        return backUpWhole().writtenAtOnce(Names.of(Fixtures.DATASET).scope().fill("""
+        return backUpWhole().writtenAtOnce(Names.of(Fixtures.DATASET).template().fill("""
                 DO 'BEGIN DELETE FROM ${state}.boot; EXCEPTION WHEN undefined_table THEN NULL; END'"""));
     }
 

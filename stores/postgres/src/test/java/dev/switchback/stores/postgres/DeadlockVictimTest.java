@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -100,14 +100,17 @@ class DeadlockVictimTest {
                 "CREATE SEQUENCE early; CREATE SEQUENCE late; GRANT USAGE ON SEQUENCE early, late TO PUBLIC");
         rig.database.write("BEGIN; SELECT nextval('early')");
         Database.execute(application, "SELECT nextval('late')");
-        Site site = rig.site();
+        DatasetShard datasetShard = rig.datasetShard();
         List<String> tables = List.of("first");
-        String lock = site.lock(
-                tables, List.of("early", "late"), Site.LockMode.WRITERS, new LockAttempt(2, Duration.ofMillis(800)));
+        String lock = datasetShard.lock(
+                tables,
+                List.of("early", "late"),
+                DatasetShard.LockMode.WRITERS,
+                new LockAttempt(2, Duration.ofMillis(800)));
         Future<?> step = inBackground(new FutureTask<>(
-                () -> site.step(
+                () -> datasetShard.step(
                         tables,
-                        Site.LockMode.WRITERS,
+                        DatasetShard.LockMode.WRITERS,
                         session -> session.begin("").commit(lock)),
                 true));
         await(step, "SELECT 1 " + WAITING + "'ShareRowExclusiveLock'");
@@ -137,7 +140,7 @@ class DeadlockVictimTest {
                     "SELECT 1 " + WAITING + "'ExclusiveLock' AND waitstart < clock_timestamp() - interval '400 ms'");
             long began = System.nanoTime();
 
-            assertThatThrownBy(step("first,second", Site.LockMode.WRITERS)::get)
+            assertThatThrownBy(step("first,second", DatasetShard.LockMode.WRITERS)::get)
                     .hasCauseInstanceOf(StoreException.class);
 
             assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(750));
@@ -147,15 +150,17 @@ class DeadlockVictimTest {
     }
 
     private Future<?> step(String tables) {
-        return step(tables, Site.LockMode.EVERYONE);
+        return step(tables, DatasetShard.LockMode.EVERYONE);
     }
 
-    private Future<?> step(String tables, Site.LockMode mode) {
-        Site site = rig.site();
+    private Future<?> step(String tables, DatasetShard.LockMode mode) {
+        DatasetShard datasetShard = rig.datasetShard();
         List<String> locked = List.of(tables.split(","));
-        String lock = site.lock(locked, mode, new LockAttempt(0, Duration.ofMillis(2_400)));
+        String lock = datasetShard.lock(locked, mode, new LockAttempt(0, Duration.ofMillis(2_400)));
         return inBackground(new FutureTask<>(
-                () -> site.step(locked, mode, session -> session.begin("").commit(lock)), true));
+                () -> datasetShard.step(
+                        locked, mode, session -> session.begin("").commit(lock)),
+                true));
     }
 
     private static Future<?> inBackground(FutureTask<?> task) {

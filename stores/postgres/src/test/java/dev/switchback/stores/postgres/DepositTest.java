@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -90,12 +90,12 @@ class DepositTest {
         rig.stopAgent();
         rig.old.write("UPDATE accounts SET balance = 1, note = repeat('x', 4000000) WHERE id <= 3");
 
-        try (var _ = Room.FOR_COURIERS.enter()) {
+        try (var _ = ByteBudget.FOR_COURIERS.enter()) {
             deposit();
         }
 
         assertThat(next.texts(
-                        Names.of(Fixtures.DATASET).scope().fill("SELECT keys FROM ${move}.deposits ORDER BY part")))
+                        Names.of(Fixtures.DATASET).template().fill("SELECT keys FROM ${move}.deposits ORDER BY part")))
                 .containsExactly("{(1)}", "{(2)}", "{(3)}");
     }
 
@@ -103,7 +103,7 @@ class DepositTest {
     void aDepositPassesTheFenceAsALandingDoes() throws SQLException {
         rig.stopAgent();
         rig.old.write(MONTH_END);
-        next.alter(Names.of(Fixtures.DATASET).scope().fill("UPDATE ${move}.fences SET epoch = epoch + 1"));
+        next.alter(Names.of(Fixtures.DATASET).template().fill("UPDATE ${move}.fences SET epoch = epoch + 1"));
 
         assertThatThrownBy(this::deposit).hasMessageContaining("another epoch");
 

@@ -43,7 +43,7 @@ class DumpTest {
     @Test
     void theFunctionThatEarlierReleasesLeftIsReplacedAndTheirClientsStillCallIt() throws Exception {
         try (Rig rig = Rig.ofCase("json-to-table").adopt()) {
-            rig.database.alter(Names.of(Fixtures.DATASET).scope().fill("""
+            rig.database.alter(Names.of(Fixtures.DATASET).template().fill("""
                     DROP FUNCTION ${sql}.begin_step CASCADE; ALTER FUNCTION ${sql}.begin_transaction RENAME TO begin;
                     COMMENT ON SCHEMA ${code} IS NULL"""));
 

@@ -19,7 +19,7 @@ class EarlierDiskTest {
     private static final List<String> TABLES = List.of("jobs", "steps");
     private static final String REWRITE = "ALTER TABLE jobs ALTER tries TYPE integer USING tries * 100";
     private static final String SAVED =
-            Names.of(Fixtures.DATASET).scope().fill("SELECT label FROM ${state}.repairs ORDER BY 1");
+            Names.of(Fixtures.DATASET).template().fill("SELECT label FROM ${state}.repairs ORDER BY 1");
 
     @ParameterizedTest
     @ValueSource(strings = {"TRUNCATE steps", "ALTER TABLE steps ALTER n TYPE integer USING n + 1", REWRITE})

@@ -12,20 +12,20 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.PostgresShard;
-import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -84,7 +84,7 @@ class FeedTest {
                         feed.documents(LAYOUT, new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)))
                 .extracting(batch -> batch.entries().size() + " " + batch.passed() + " " + batch.more())
                 .containsOnly("5 5 true");
-        try (var _ = Room.FOR_COURIERS.enter()) {
+        try (var _ = ByteBudget.FOR_COURIERS.enter()) {
             rig.database.write("UPDATE orders SET note = repeat(note, 8) WHERE id = 1");
             assertThat(feed.take(LAYOUT, 1000))
                     .as("one that may be past the usual allowance")
@@ -119,7 +119,7 @@ class FeedTest {
         rig.database.write("DELETE FROM orders WHERE id = 4");
         String state = Names.of(Fixtures.DATASET).state();
         rig.database.alter("UPDATE " + state + ".fences SET epoch = epoch + 1");
-        PostgresShard shard = new PostgresShard(rig.site());
+        PostgresShard shard = new PostgresShard(rig.datasetShard());
 
         shard.collectTombstones(List.of());
         assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions")).containsExactly("4");
@@ -212,7 +212,8 @@ class FeedTest {
                 .toList();
         assertThat(feed.documents(LAYOUT, keys)).isEqualTo(new Feed.Batch(oneByOne, 100, false));
 
-        rig.database.alter(rig.site().names().scope().fill("ALTER FUNCTION ${code}.load_shown RENAME TO unused"));
+        rig.database.alter(
+                rig.datasetShard().names().template().fill("ALTER FUNCTION ${code}.load_shown RENAME TO unused"));
         assertThat(feed.documents(LAYOUT, keys.subList(0, 80)).entries()).isEqualTo(oneByOne.subList(0, 80));
     }
 
@@ -236,8 +237,10 @@ class FeedTest {
         List<Feed.Entry> taken = feed.take(LAYOUT, 10);
         assertThat(taken.getFirst().failure()).isNotNull();
         rig.database.write("DELETE FROM orders WHERE id = 3");
-        rig.database.alter(
-                rig.site().names().scope().fill("DELETE FROM ${feed}.outbox; DELETE FROM ${state}.versions"));
+        rig.database.alter(rig.datasetShard()
+                .names()
+                .template()
+                .fill("DELETE FROM ${feed}.outbox; DELETE FROM ${state}.versions"));
 
         feed.noteMisfits(LAYOUT, taken);
         assertThat(facts().faults()).isEmpty();
@@ -289,9 +292,10 @@ class FeedTest {
         checkpoints().keep(checkpoints().place().orElseThrow(), 9);
         assertThat(checkpoints().trust()).isEmpty();
 
-        Site first = rig.site();
-        Site second = new Site(first.server(), first.names(), first.slicing(), 1);
-        Checkpoints later = new PostgresFeed(second, new Pulse(first.server()), Indexed.NAME).checkpoints(LAYOUT);
+        DatasetShard first = rig.datasetShard();
+        DatasetShard second = new DatasetShard(first.server(), first.names(), first.slicing(), 1);
+        Checkpoints later =
+                new PostgresFeed(second, new ChangePoller(first.server()), Indexed.NAME).checkpoints(LAYOUT);
         later.keep(later.place().orElseThrow(), 7);
         later.keep(later.place().orElseThrow(), 4);
         assertThat(later.place().orElseThrow().keptWitness()).isEqualTo(7);
@@ -372,8 +376,10 @@ class FeedTest {
         if (format < 4) {
             Indexed.goBackToFormat(rig, format);
         }
-        rig.database.alter(
-                rig.site().names().scope().fill("COMMENT ON SCHEMA ${code} IS '{\"format\": " + format + "}'"));
+        rig.database.alter(rig.datasetShard()
+                .names()
+                .template()
+                .fill("COMMENT ON SCHEMA ${code} IS '{\"format\": " + format + "}'"));
         facts();
 
         rig.follow();
@@ -386,13 +392,13 @@ class FeedTest {
     @Test
     void aSchemaThatAReleasedIndexLeftAtAnEarlierFormatDoesNotStopASweep() throws SQLException {
         attach(1);
-        Scope names = rig.site().names().scope();
+        SqlTemplate names = rig.datasetShard().names().template();
         rig.database.write("DELETE FROM orders WHERE id = 4");
         rig.database.alter(names.with("layout", LAYOUT).render("index/feed#detach"));
         rig.database.alter(names.fill("UPDATE ${state}.fences SET epoch = epoch + 1"));
         Indexed.goBackToFormat(rig, 1);
 
-        new PostgresShard(rig.site()).collectTombstones(List.of());
+        new PostgresShard(rig.datasetShard()).collectTombstones(List.of());
 
         assertThat(rig.database.texts(names.fill("SELECT k1 FROM ${state}.versions")))
                 .isEmpty();
@@ -613,9 +619,9 @@ class FeedTest {
     @Test
     void aPlansDocumentsAreMadeForThoseKeysThatHaveRecords() {
         List<Feed.Entry> made = new ArrayList<>();
-        try (Session session = rig.site().server().background()) {
+        try (Session session = rig.datasetShard().server().background()) {
             List<List<String>> keys = List.of(List.of("no number"), List.of("2"), List.of("99"), List.of("4"));
-            new FeedInstaller(rig.site()).forEachDocument(session, Indexed.plan(DOCUMENT), keys, made::add);
+            new FeedInstaller(rig.datasetShard()).forEachDocument(session, Indexed.plan(DOCUMENT), keys, made::add);
         }
         assertThat(keysOf(made)).containsExactly("2", "4");
     }

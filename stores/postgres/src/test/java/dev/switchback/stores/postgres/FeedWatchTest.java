@@ -7,7 +7,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Watch;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.function.Executable;
 /** What wakes the looks at an index, and what leaves them at rest. */
 class FeedWatchTest {
     private Rig rig;
-    private Pulse pulse;
+    private ChangePoller pulse;
     private Feed feed;
     private Watch watch;
 
@@ -29,7 +29,7 @@ class FeedWatchTest {
                 String shout =
                         "CREATE OR REPLACE FUNCTION shout(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT %s($1)'";
                 rig.database.alter(shout.formatted("upper"));
-                pulse = new Pulse(rig.site().server());
+                pulse = new ChangePoller(rig.datasetShard().server());
                 feed = Indexed.open(rig, pulse);
                 Indexed.attach(feed, 1, "SELECT shout(note), 10 / (id - 3) AS share FROM record", LAYOUT);
                 watch = feed.watch();
@@ -54,7 +54,7 @@ class FeedWatchTest {
                 for (String change : List.of(
                         shout.formatted("lower"),
                         rewrite,
-                        "ALTER TABLE " + rig.site().names().state() + ".versions DISABLE TRIGGER updated_1")) {
+                        "ALTER TABLE " + rig.datasetShard().names().state() + ".versions DISABLE TRIGGER updated_1")) {
                     assertThat(stirs(() -> rig.database.alter(change)))
                             .as(change)
                             .isTrue();
@@ -75,7 +75,10 @@ class FeedWatchTest {
     }
 
     private boolean lookAndCover() {
-        if (new PostgresShard(rig.site()).look(rig.orders()).orElseThrow().outdated()) {
+        if (new PostgresShard(rig.datasetShard())
+                .look(rig.orders())
+                .orElseThrow()
+                .outdated()) {
             rig.follow();
         }
         feed.look();

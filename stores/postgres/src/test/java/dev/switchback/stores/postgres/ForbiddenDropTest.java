@@ -8,7 +8,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.sql.SQLException;
 import java.util.List;
@@ -86,8 +86,8 @@ class ForbiddenDropTest {
                     .restore();
             forbid(rig.database, "sql_drop");
             rig.reconnect().mirror();
-            assertThat(rig.database.texts(
-                            "SELECT " + Pins.cascadeStopIsLost(rig.site().names())))
+            assertThat(rig.database.texts("SELECT "
+                            + PinnedViews.cascadeStopIsLost(rig.datasetShard().names())))
                     .containsExactly("f");
 
             allow(rig.database);

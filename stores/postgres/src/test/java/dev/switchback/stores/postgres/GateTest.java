@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.routing.PortBackends;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -149,7 +149,7 @@ class GateTest {
             assertThatThrownBy(close::run)
                     .isInstanceOfSatisfying(
                             StoreException.class,
-                            e -> assertThat(e.holders()).map(Holder::pid).containsExactly(pid));
+                            e -> assertThat(e.holders()).map(LockHolder::pid).containsExactly(pid));
 
             port.run("UPDATE people SET n = 1; COMMIT");
             close.run();

@@ -95,7 +95,7 @@ class HandedDocumentsTest {
     void anIndexLeavesAWriteItsShortCuts() throws SQLException {
         try (Rig rig = orders()) {
             Indexed.feed(rig);
-            assertThat(rig.database.texts("SELECT " + rig.site().names().code() + ".is_quiet('orders')"))
+            assertThat(rig.database.texts("SELECT " + rig.datasetShard().names().code() + ".is_quiet('orders')"))
                     .containsExactly("t");
         }
     }
@@ -197,7 +197,7 @@ class HandedDocumentsTest {
     }
 
     private static Map<LayoutId, Feed.Entry> write(Rig rig, Operation.Kind kind, String body, String... key) {
-        Answers answers = new PostgresShard(rig.site())
+        Answers answers = new PostgresShard(rig.datasetShard())
                 .authority()
                 .write(List.of(rig.operation(kind, List.of(key), body)), Duration.ofSeconds(20));
         return answers.documents();

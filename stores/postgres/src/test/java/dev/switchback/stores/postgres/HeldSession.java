@@ -6,7 +6,7 @@ import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.data.Verdict;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** An application's transaction in a move's new store, whose holder is the test. It takes the steps that a router's port would. */
 final class HeldSession implements AutoCloseable {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
 
     private static final String GATE =
             "SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^switchbackgate_'";

@@ -12,9 +12,9 @@ import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -40,11 +40,11 @@ final class Indexed {
 
     /** As an agent that has just started has it. */
     static Feed open(Rig rig) {
-        return open(rig, new Pulse(rig.site().server()));
+        return open(rig, new ChangePoller(rig.datasetShard().server()));
     }
 
-    static Feed open(Rig rig, Pulse pulse) {
-        return new PostgresFeed(rig.site(), pulse, NAME);
+    static Feed open(Rig rig, ChangePoller pulse) {
+        return new PostgresFeed(rig.datasetShard(), pulse, NAME);
     }
 
     static void attach(Feed feed, long epoch, String document, LayoutId... layouts) {
@@ -62,8 +62,8 @@ final class Indexed {
     }
 
     static Feed.Sample sample(Rig rig, String document) {
-        try (Session session = rig.site().server().background()) {
-            return new FeedInstaller(rig.site()).sample(session, plan(document));
+        try (Session session = rig.datasetShard().server().background()) {
+            return new FeedInstaller(rig.datasetShard()).sample(session, plan(document));
         }
     }
 
@@ -85,7 +85,7 @@ final class Indexed {
 
     /** Leaves the feed's schema as an earlier release had it. */
     static void goBackToFormat(Rig rig, int format) throws SQLException {
-        Scope names = rig.site().names().scope();
+        SqlTemplate names = rig.datasetShard().names().template();
         rig.database.alter(names.fill("""
                 ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
                 ALTER TABLE ${feed}.indexes DROP barred;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -155,7 +155,7 @@ class LandingEffectsTest {
     @Test
     void aCascadingDeleteWhoseCommitIsLostWhenBothServersRestartComesBack() throws SQLException {
         Database next = move(PAYSLIPS).cutOver().next.getFirst();
-        Scope names = Names.of(Fixtures.DATASET).scope();
+        SqlTemplate names = Names.of(Fixtures.DATASET).template();
         rig.lose("DELETE FROM teams WHERE id = 1");
         rig.forgetTheOldRun();
         // What a restart of the new server leaves for its readmit.

@@ -21,7 +21,7 @@ class LateAdoptionTest {
             DatasetOrders adopt = rig.adopt().orders();
             DatasetOrders release = rig.release().orders();
             Shard sleeper = otherAgent.open(adopt, 0);
-            Shard releaser = new PostgresShard(rig.site());
+            Shard releaser = new PostgresShard(rig.datasetShard());
 
             assertThatThrownBy(() -> sleeper.apply(adopt, Rig.PATIENT.asking(() -> {
                         assertThatThrownBy(() -> releaser.look(release)).hasMessage("an adoption is under way");

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.plan.LaterRelease;
 import dev.switchback.stores.postgres.sql.Refusals;
 import java.sql.SQLException;
@@ -22,7 +22,7 @@ class LaterReleaseTest {
     @Test
     void aNameThatHasBecomeAKeywordIsQuoted() throws SQLException {
         try (Database old = new Database("CREATE TABLE entry (id integer, clerk text CHECK (clerk <> 'clerk'))")) {
-            Cargo cargo = adapted(old);
+            SchemaExport cargo = adapted(old);
 
             assertThat(cargo.objects().getFirst().sql()).contains("id integer", "\"clerk\" text");
             assertThat(cargo.beforeCopy().getFirst().sql()).contains("\"clerk\" <> 'clerk'");
@@ -46,13 +46,13 @@ class LaterReleaseTest {
         }
     }
 
-    private static Cargo adapted(Database old) {
+    private static SchemaExport adapted(Database old) {
         try (Server server = new Server(old.url());
                 Session session = server.brief()) {
             Definitions definitions = new Definitions(session.begin(""), List.of("public.entry"), List.of());
             Refusals refusals = new Refusals();
-            Cargo cargo = RELEASE.adapt(
-                    new Cargo(
+            SchemaExport cargo = RELEASE.adapt(
+                    new SchemaExport(
                             List.of(definitions.ofTable("public.entry")),
                             List.of(),
                             definitions.attachments("public.entry"),

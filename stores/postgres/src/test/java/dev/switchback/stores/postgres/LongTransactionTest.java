@@ -109,7 +109,7 @@ class LongTransactionTest {
         assertThatThrownBy(() -> rig.old.alterAsSuperuser("SELECT count(*) FROM boxes"))
                 .hasMessageContaining("moved to another store");
         rig.old.alterAsSuperuser("ANALYZE");
-        assertThat(rig.old.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT ${code}.shape()")))
+        assertThat(rig.old.texts(Names.of(Fixtures.DATASET).template().fill("SELECT ${code}.shape()")))
                 .as("what would stop the drop")
                 .containsExactly("");
     }
@@ -159,7 +159,7 @@ class LongTransactionTest {
         Database.execute(
                 report,
                 Names.of(Fixtures.DATASET)
-                        .scope()
+                        .template()
                         .fill("SET application_name = 'report'; SELECT pg_advisory_xact_lock_shared(${fenceLock})"));
         return report;
     }

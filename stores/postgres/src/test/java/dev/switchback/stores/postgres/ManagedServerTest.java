@@ -123,11 +123,11 @@ class ManagedServerTest {
                 seals.look();
 
                 next.alter("SELECT pg_advisory_lock(1)");
-                try (Server neighbours = new Server(next.url());
+                try (Server rights = new Server(next.url());
                         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                     for (int i = 0; i < LonePooler.POOL_SIZE; i++) {
                         threads.execute(() -> {
-                            try (Session session = neighbours.background()) {
+                            try (Session session = rights.background()) {
                                 session.execute("SELECT pg_advisory_xact_lock_shared(1)");
                             }
                         });

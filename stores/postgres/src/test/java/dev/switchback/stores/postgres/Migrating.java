@@ -90,7 +90,7 @@ sealed interface Migrating extends AutoCloseable {
 
         @Override
         public boolean copyChunk(int size) {
-            Mirror mirror = new PostgresShard(rig.site()).mirror();
+            Mirror mirror = new PostgresShard(rig.datasetShard()).mirror();
             mirror.divide();
             return mirror.copy(size) != Mirror.NOTHING_FREE;
         }

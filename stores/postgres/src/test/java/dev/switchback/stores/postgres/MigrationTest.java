@@ -8,7 +8,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.AddedColumns;
 import java.sql.Connection;
@@ -256,10 +256,11 @@ class MigrationTest {
     @Test
     void aRemovalThatWakesLateDoesNotSealTheColumnsOfTheNextMigration() throws SQLException {
         adopt(WIDEN, "");
-        Installed first = rig.expand(withAddedColumns()).site().installed().orElseThrow();
+        Installed first =
+                rig.expand(withAddedColumns()).datasetShard().installed().orElseThrow();
         rig.discard().migrate(withAddedColumns());
 
-        List<Doomed> sealed = new AddedColumns(rig.site(), first, Rig.PATIENT)
+        List<DropTarget> sealed = new AddedColumns(rig.datasetShard(), first, Rig.PATIENT)
                 .sealUnused(first.expansion().addedColumns());
 
         assertThat(rig.patch("2", "{\"wish\": \"red\"}").record()).contains("red");
@@ -270,7 +271,7 @@ class MigrationTest {
     void aLookThatGetsNoReplyGivesUp() throws SQLException {
         adopt(WIDEN, "");
         rig.expand(planOf(WIDEN));
-        rig.database.alter("BEGIN; LOCK TABLE " + rig.site().names().state() + ".fences");
+        rig.database.alter("BEGIN; LOCK TABLE " + rig.datasetShard().names().state() + ".fences");
 
         assertThatThrownBy(rig::mirror).hasMessageContaining("the connection to the shard broke");
 

@@ -31,7 +31,7 @@ class MisfitRetryTest {
     void aTryThatFailsAgainFailsNoWriterWithAnOlderSnapshot() throws SQLException {
         try (Migrating.InOneStore run = (Migrating.InOneStore) Way.SPLIT.start(SCHEMA, CasesTest.TO_GOODS);
                 Connection writer = run.fill().old().connectApplication()) {
-            Shard shard = new PostgresShard(run.rig().site());
+            Shard shard = new PostgresShard(run.rig().datasetShard());
             run.write("DELETE FROM items WHERE id = 1");
             Database.execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
 

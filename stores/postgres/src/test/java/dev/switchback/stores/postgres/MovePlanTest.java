@@ -8,7 +8,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ class MovePlanTest {
             assertThat(preview.sampledRecords()).isPositive();
             assertThat(rig.everything()).isEqualTo(before);
 
-            Transplant transplant = rig.expand();
+            MoveSchema transplant = rig.expand();
             next.alter(transplant.atContract());
             assertThat(SchemaDump.of(next.url())).isEqualTo(original);
             old.alter(transplant.unguardOld());
@@ -74,7 +74,7 @@ class MovePlanTest {
             spec.path("notes")
                     .forEach(text -> assertThat(preview.notes()).anyMatch(each -> each.contains(text.asString())));
 
-            Transplant transplant = rig.expand();
+            MoveSchema transplant = rig.expand();
             rig.next.getFirst().alter(transplant.atContract());
             String dump = SchemaDump.of(rig.next.getFirst().url());
             spec.path("has").forEach(text -> assertThat(dump).contains(text.asString()));
@@ -161,14 +161,14 @@ class MovePlanTest {
     @Test
     void whatAnAbandonedMoveLeftCountsAsAbsent() throws SQLException {
         try (PlanningRig rig = new PlanningRig(FILE.get("base"))) {
-            Transplant first = rig.expand();
+            MoveSchema first = rig.expand();
             rig.old.getFirst().alter(first.unguardOld());
             Database next = rig.next.getFirst();
             next.alter("CREATE SCHEMA switchback_things; CREATE SCHEMA switchbackmv_things;"
                     + " CREATE TABLE switchbackmv_things.move AS SELECT false AS is_old, "
                     + Sql.literal(Json.text(rig.added())) + "::jsonb AS objects");
             List<String> before = rig.everything();
-            assertThat(Transplant.of(rig.plan().design().structures())).isEqualTo(first);
+            assertThat(MoveSchema.of(rig.plan().design().structures())).isEqualTo(first);
             assertThat(rig.everything()).isEqualTo(before);
 
             next.alter("UPDATE switchbackmv_things.move SET is_old = true");
@@ -179,10 +179,10 @@ class MovePlanTest {
     @Test
     void onlyTheIndexThatFindsARecordIsBuiltBeforeTheCopy() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("an index on the record key"))) {
-            Transplant transplant = Transplant.of(rig.plan().design().structures());
+            MoveSchema transplant = MoveSchema.of(rig.plan().design().structures());
             assertThat(transplant.create()).contains("CREATE INDEX by_thing ").doesNotContain("by_label");
             assertThat(transplant.indexes())
-                    .containsExactly(new Transplant.Index(
+                    .containsExactly(new MoveSchema.Index(
                             "public.by_label",
                             "CREATE INDEX CONCURRENTLY by_label ON public.parts USING btree (label);"));
         }
@@ -191,7 +191,7 @@ class MovePlanTest {
     @Test
     void aTriggerFiresForAWriteButNotForALandingInEitherStore() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("triggers"))) {
-            Transplant transplant = rig.expand();
+            MoveSchema transplant = rig.expand();
             rig.next.getFirst().alter("INSERT INTO things (id, name) VALUES (1, 'a')");
             for (Database store : List.of(rig.old.getFirst(), rig.next.getFirst())) {
                 store.alter("UPDATE things SET name = 'written' WHERE id = 1");
@@ -207,7 +207,7 @@ class MovePlanTest {
     @Test
     void noShardOfEitherStoreCanGiveOutAnotherShardsValue() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("two interleaved shards to three"))) {
-            Transplant transplant = rig.expand();
+            MoveSchema transplant = rig.expand();
             String draw = "SELECT nextval('things_id_seq') FROM generate_series(1, 50)";
             List<Long> values = new ArrayList<>();
             for (int shard = 0; shard < rig.next.size(); shard++) {

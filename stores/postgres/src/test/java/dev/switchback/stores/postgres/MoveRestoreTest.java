@@ -11,7 +11,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store comes back on a disk from before other steps of the move, and gets all that it lacks from the other. */
 class MoveRestoreTest {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String ROWS = "SELECT j::text FROM jobs j ORDER BY id";
 
     private MoveRig rig;
@@ -67,7 +67,7 @@ class MoveRestoreTest {
     void aDiskFromBeforeTheMoveIsFencedAfterCutoverThoughTheNewStoreIsDown() throws SQLException {
         Database.Backup beforeStart = rig.backUp(rig.old);
         rig.start().fill().cutOver();
-        next.alterAsSuperuser(Names.of(Fixtures.DATASET).scope().fill("ALTER TABLE ${state}.state RENAME TO gone"));
+        next.alterAsSuperuser(Names.of(Fixtures.DATASET).template().fill("ALTER TABLE ${state}.state RENAME TO gone"));
 
         beforeStart.restore();
 

@@ -42,7 +42,7 @@ import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
@@ -463,8 +463,8 @@ final class MoveRig implements AutoCloseable {
         round++;
         publish(DatasetOrders.Stage.ACTIVE);
         await(_ -> Stream.of(true, false).map(this::side).allMatch(end -> {
-            try (Session session = ((PostgresSide) end).site().server().brief()) {
-                return !Stamp.read(session, Names.of(Fixtures.DATASET)).lacks(amendment);
+            try (Session session = ((PostgresSide) end).datasetShard().server().brief()) {
+                return !CodeVersion.read(session, Names.of(Fixtures.DATASET)).lacks(amendment);
             }
         }));
         return this;

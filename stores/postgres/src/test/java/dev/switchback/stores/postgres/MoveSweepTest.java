@@ -7,7 +7,7 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move's tombstones are collected in both stores, and nothing brings their records back. */
 class MoveSweepTest {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String IDS = "SELECT id FROM jobs ORDER BY 1";
     private static final String VERSIONED = NAMES.fill("SELECT k1 FROM ${state}.versions ORDER BY 1");
 

@@ -12,7 +12,7 @@ import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +67,8 @@ class MoveTest {
         Ranges.Range range = next.unfinished(Ranges.Pass.COPY).getFirst();
         Ranges.Chunk read = old.copyOut(range, 100);
         Database mirror = rig.next.getFirst();
-        Scope scope = Names.of(Fixtures.DATASET).scope();
-        mirror.alter(scope.fill("SELECT pg_advisory_lock(${holdLock})"));
+        SqlTemplate template = Names.of(Fixtures.DATASET).template();
+        mirror.alter(template.fill("SELECT pg_advisory_lock(${holdLock})"));
         CompletableFuture<Boolean> held = CompletableFuture.supplyAsync(
                 () -> rig.side(false).copies().copyIn(range, read), Thread.ofVirtual()::start);
         while (!held.isDone()
@@ -79,7 +79,7 @@ class MoveTest {
         }
 
         Rig.served(rig.wrapped(write));
-        mirror.alter(scope.fill("SELECT pg_advisory_unlock(${holdLock})"));
+        mirror.alter(template.fill("SELECT pg_advisory_unlock(${holdLock})"));
 
         assertThatThrownBy(held::join).hasMessageContaining("a newer record has landed");
         while (!copies(rig.side(false).copies(), range, read)) {
@@ -94,7 +94,7 @@ class MoveTest {
     void aCourierThatMeetsAChunksRowLetsItCommitAndThenWritesOverIt() throws Exception {
         adopt(OWN_KEY).start();
         Database mirror = rig.next.getFirst();
-        Scope scope = Names.of(Fixtures.DATASET).scope();
+        SqlTemplate template = Names.of(Fixtures.DATASET).template();
         mirror.alter("BEGIN; SET LOCAL switchback.storing = 0; INSERT INTO boxes VALUES (1, 'l1', 'v7')");
         CompletableFuture<DataReply> write = CompletableFuture.supplyAsync(
                 () -> rig.send(Kind.PATCH, "1", "{\"note\": \"v8\"}"), Thread.ofVirtual()::start);
@@ -106,7 +106,7 @@ class MoveTest {
         }
 
         // Less than the server takes to find a deadlock.
-        mirror.alter(scope.fill("SET LOCAL lock_timeout = '900ms'; SELECT ${code}.lock_link(0); COMMIT"));
+        mirror.alter(template.fill("SET LOCAL lock_timeout = '900ms'; SELECT ${code}.lock_link(0); COMMIT"));
 
         Rig.served(write.join());
         assertThat(mirror.texts("SELECT note FROM boxes WHERE id = 1")).containsExactly("v8");
@@ -118,9 +118,9 @@ class MoveTest {
     @Test
     void warmingSucceedsInBothStoresAndChangesNothing() throws SQLException {
         List<String> before = adopt(OWN_KEY).start().fill().old.rowsOf(TABLES);
-        Scope scope = Names.of(Fixtures.DATASET).scope();
+        SqlTemplate template = Names.of(Fixtures.DATASET).template();
         for (Database store : List.of(rig.old, rig.next.getFirst())) {
-            store.alter(scope.fill("BEGIN; SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
+            store.alter(template.fill("BEGIN; SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
             assertThat(
                             store.texts(
                                     "SELECT relname FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND schemaname <> 'public'"))
@@ -440,7 +440,7 @@ class MoveTest {
     @Test
     void aReadmitWaitsForAnOldStoreThatCannotTakeBackAnAcknowledgedWrite() throws SQLException {
         writeAndRestartTheOldStore();
-        rig.old.alter(Names.of(Fixtures.DATASET).scope().fill("""
+        rig.old.alter(Names.of(Fixtures.DATASET).template().fill("""
                 BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET note = NULL; DELETE FROM notes;
                 DELETE FROM ${state}.versions; DELETE FROM ${move}.marks; COMMIT"""));
 

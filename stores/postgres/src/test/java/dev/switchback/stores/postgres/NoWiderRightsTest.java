@@ -66,7 +66,7 @@ class NoWiderRightsTest {
                     rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
             assertThat(rig.faults()).isEmpty();
             // As that release left it, and this one's functions then found it.
-            next.alter(Names.of(Fixtures.DATASET).scope().fill("""
+            next.alter(Names.of(Fixtures.DATASET).template().fill("""
                     GRANT DELETE ON pay TO application;
                     SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
 
@@ -95,7 +95,7 @@ class NoWiderRightsTest {
                 CREATE TABLE hr.pay (id integer PRIMARY KEY, grade hr."Grade", pay hr.cents DEFAULT hr.least_pay(1))""", Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}"))) {
             Database next =
                     rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
-            next.alter(DEFAULTS + Names.of(Fixtures.DATASET).scope().fill("""
+            next.alter(DEFAULTS + Names.of(Fixtures.DATASET).template().fill("""
                     ALTER DEFAULT PRIVILEGES GRANT ALL ON TYPES TO application;
                     CREATE SCHEMA theirs; CREATE TYPE theirs."Grade" AS ENUM (); CREATE FUNCTION hr.theirs() RETURNS integer RETURN 1;
                     GRANT CREATE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr."Grade" TO application;

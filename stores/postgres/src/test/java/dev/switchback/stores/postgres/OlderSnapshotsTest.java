@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,7 +36,7 @@ class OlderSnapshotsTest {
                     .isInstanceOfSatisfying(
                             StoreException.class,
                             held -> assertThat(held.holders())
-                                    .extracting(Holder::description)
+                                    .extracting(LockHolder::description)
                                     .singleElement()
                                     .asString()
                                     .contains("report"));

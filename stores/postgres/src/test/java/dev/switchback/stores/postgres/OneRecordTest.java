@@ -177,7 +177,7 @@ class OneRecordTest {
     void onlyASessionOfOurOwnKeepsTheSettings(Hosting hosting) throws Throwable {
         hosting.run(() -> {
             try (Rig rig = Shape.ONE_ROW.adopt();
-                    Session session = rig.site().server().foreground()) {
+                    Session session = rig.datasetShard().server().foreground()) {
                 session.texts("SELECT " + CODE + "read_one('{1}', 1, 1000)");
                 assertThat(session.texts("SELECT current_setting('enable_seqscan')"))
                         .containsExactly(hosting == Hosting.STOCK ? "off" : "on");

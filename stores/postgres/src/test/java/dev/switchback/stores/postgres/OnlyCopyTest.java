@@ -164,7 +164,7 @@ class OnlyCopyTest {
     void aMovesContractKeepsAWriteThatARestoredOldStoreHasOnlyNoted() throws SQLException {
         try (MoveRig rig = new MoveRig(JOBS, OF_JOBS).start().fill().cutOver()) {
             rig.old.alter(Names.of(Fixtures.DATASET)
-                    .scope()
+                    .template()
                     .fill("INSERT INTO ${state}.unfenced VALUES ('{2}', 0, 0, true)"));
             rig.contract().awaitUntil(() -> isEmpty(rig.old));
 

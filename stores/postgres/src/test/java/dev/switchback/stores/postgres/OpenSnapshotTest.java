@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** A move beside a backup, which holds a snapshot and every table. */
 class OpenSnapshotTest {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String TAKEN =
             NAMES.fill("SELECT coalesce((parcel).size, 0) FROM ${code}.take(0, 1000, '{}')");
 

@@ -43,7 +43,7 @@ class OrdinaryRoleTest {
     @EnumSource
     void noSettingKeepsAWriteFromTheOtherLayout(Way way) throws SQLException {
         try (Migrating run = way.start(SHOPS, TO_GOODS).fill()) {
-            String forge = NAMES.scope().fill("""
+            String forge = NAMES.template().fill("""
                     SELECT set_config('switchback.storing', '%d', true), set_config(${underWay}, concat('(storing ', max(last_value), ')'), true)
                     FROM pg_sequences WHERE sequencename = 'password';""");
             run.old().write(forge.formatted(0) + "UPDATE items SET edits = 7 WHERE id = 2");

@@ -244,6 +244,6 @@ class OwnParcelTest {
     }
 
     private static String sql(String text) {
-        return Names.of(Fixtures.DATASET).scope().fill(text);
+        return Names.of(Fixtures.DATASET).template().fill(text);
     }
 }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +83,7 @@ class ParcelBytesTest {
         rig.stopAgent();
         rig.old.write("UPDATE boxes SET label = repeat('x', 4000000) WHERE id = 1");
 
-        try (var _ = Room.FOR_COURIERS.enter()) {
+        try (var _ = ByteBudget.FOR_COURIERS.enter()) {
             assertThat(rig.side(true).outbox().take(List.of()).parcel().chars()).isGreaterThan(4_000_000);
             assertThat(rig.side(true).contents().parcels(KEYS).iterator().next().chars())
                     .isGreaterThan(4_000_000);

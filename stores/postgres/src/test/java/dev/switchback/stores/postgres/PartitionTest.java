@@ -10,7 +10,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.move.PostgresSide;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -147,9 +147,9 @@ class PartitionTest {
 
             rig.next.getFirst().alter(NEXT_PARTITION);
             for (boolean isOld : List.of(true, false)) {
-                Site site = ((PostgresSide) rig.side(isOld)).site();
-                try (Session session = site.server().background()) {
-                    Partitions.follow(session, site.names());
+                DatasetShard datasetShard = ((PostgresSide) rig.side(isOld)).datasetShard();
+                try (Session session = datasetShard.server().background()) {
+                    Partitions.follow(session, datasetShard.names());
                 }
             }
             rig.amend().cutOver();

@@ -27,7 +27,7 @@ import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -118,8 +118,8 @@ final class PlanningRig implements AutoCloseable {
     }
 
     /** Plans, makes the new store's objects and guards the old one's. */
-    Transplant expand() throws SQLException {
-        Transplant transplant = Transplant.of(plan().design().structures());
+    MoveSchema expand() throws SQLException {
+        MoveSchema transplant = MoveSchema.of(plan().design().structures());
         for (int shard = 0; shard < next.size(); shard++) {
             try (Server server = new Server(next.get(shard).url());
                     Session session = server.background()) {
@@ -133,7 +133,7 @@ final class PlanningRig implements AutoCloseable {
                 added.addAll(shard == 0 ? change.objects() : List.of());
                 session.commit("");
             }
-            for (Transplant.Index index : transplant.indexes()) {
+            for (MoveSchema.Index index : transplant.indexes()) {
                 next.get(shard).alter(index.create());
             }
         }

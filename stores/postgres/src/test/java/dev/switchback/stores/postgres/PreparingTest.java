@@ -142,7 +142,7 @@ class PreparingTest {
             Rig.served(rig.wrapped("UPDATE notes SET body = 'later'"));
 
             rig.restore(backup.writtenAtOnce(Names.of(Fixtures.DATASET)
-                    .scope()
+                    .template()
                     .fill("SELECT nextval(${code}.slot(0, 0)), setval(${code}.slot(0, 1), 4000000000000)")));
 
             Rig.served(rig.verify().cutOver().wrapped("UPDATE notes SET body = body || ' still'"));

@@ -40,7 +40,7 @@ class QuietStepsTest {
 
     @Test
     void thoseThatABackupHoldsDoNotHoldUpExpandAndGoAtTheNextStep() throws SQLException {
-        try (Session backup = rig.site().server().background()) {
+        try (Session backup = rig.datasetShard().server().background()) {
             backup.begin("")
                     .execute("SET LOCAL idle_in_transaction_session_timeout = 0; TABLE " + NAMES.code() + ".known");
             rig.expand(SPLIT);
@@ -75,10 +75,10 @@ class QuietStepsTest {
     @Test
     void readsLeaveTheWritersSessionsAlone() {
         long writer;
-        try (Session session = rig.site().server().foreground()) {
+        try (Session session = rig.datasetShard().server().foreground()) {
             writer = session.number("SELECT pg_backend_pid()");
         }
-        try (Session session = rig.site().server().reading(List.of())) {
+        try (Session session = rig.datasetShard().server().reading(List.of())) {
             assertThat(session.number("SELECT pg_backend_pid()")).isNotEqualTo(writer);
         }
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A detached store is attached again with the records that it has. */
 class ReattachTest {
     private static final String ROWS = "SELECT j::text FROM jobs j ORDER BY id";
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
 
     @Test
     void itCatchesUpInPlaceAndTheOldStoreWinsWhereNoVersionTells() throws SQLException {

@@ -164,7 +164,7 @@ class RecordFormsTest {
     }
 
     private static void follow(Rig rig, LockAttempt attempt) {
-        PostgresShard shard = new PostgresShard(rig.site());
+        PostgresShard shard = new PostgresShard(rig.datasetShard());
         if (shard.look(rig.orders()).orElseThrow().outdated()) {
             shard.apply(rig.orders(), attempt);
         }

@@ -7,7 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -284,7 +284,7 @@ class RedefinitionTest {
                 CREATE TABLE boxes (id integer PRIMARY KEY, size size, cents integer);
                 INSERT INTO boxes VALUES (1, (2, 3), 5)""";
         try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree(TABLES))) {
-            rig.start().fill().old.alter(Pins.lettingCascadesThrough(Names.of(Fixtures.DATASET)) + change);
+            rig.start().fill().old.alter(PinnedViews.lettingCascadesThrough(Names.of(Fixtures.DATASET)) + change);
             assertThat(rig.awaitFault("verdict_void").faults().toString()).contains(words);
         }
     }

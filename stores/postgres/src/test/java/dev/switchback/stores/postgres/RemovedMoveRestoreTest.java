@@ -66,7 +66,7 @@ class RemovedMoveRestoreTest {
 
     private static List<String> generationOf(Database shard) {
         try {
-            return shard.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT generation FROM ${state}.state"));
+            return shard.texts(Names.of(Fixtures.DATASET).template().fill("SELECT generation FROM ${state}.state"));
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }

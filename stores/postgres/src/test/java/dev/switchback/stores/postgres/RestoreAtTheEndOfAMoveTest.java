@@ -43,7 +43,7 @@ class RestoreAtTheEndOfAMoveTest {
         Database.Backup earlier = rig.awaitMark().backUp(survivor);
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
         Rig.served(rig.send(Kind.DELETE, "2", null));
-        String tombstone = Names.of(Fixtures.DATASET).scope().fill("SELECT k1 FROM ${state}.versions WHERE k1 = 2");
+        String tombstone = Names.of(Fixtures.DATASET).template().fill("SELECT k1 FROM ${state}.versions WHERE k1 = 2");
         for (int sweep = 0; sweep < 20 && !other.texts(tombstone).isEmpty(); sweep++) {
             rig.sweep();
         }
@@ -97,7 +97,7 @@ class RestoreAtTheEndOfAMoveTest {
 
     private void assertTheWriteIsKept(Database survivor, Database other) throws SQLException {
         rig.awaitWaiting("is on a disk from before its move ended");
-        assertThat(survivor.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT admitted FROM ${state}.boot")))
+        assertThat(survivor.texts(Names.of(Fixtures.DATASET).template().fill("SELECT admitted FROM ${state}.boot")))
                 .containsExactly("f");
 
         rig.stopClearing().awaitFacts(facts -> facts.admitted() && facts.move() == null);

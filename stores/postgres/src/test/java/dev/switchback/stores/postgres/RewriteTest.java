@@ -67,7 +67,7 @@ class RewriteTest {
         try (Rig rig = Rig.ofCase(CASE).adopt()) {
             Map<List<String>, String> records = rig.records();
             rig.expand(Fixtures.plan(Fixtures.yaml(PLAN).get("to")));
-            PostgresShard shard = new PostgresShard(rig.site());
+            PostgresShard shard = new PostgresShard(rig.datasetShard());
             during(rig.database, ROOT, () -> {
                 shard.mirror().divide();
                 return true;
@@ -89,7 +89,7 @@ class RewriteTest {
         try (Rig rig = Rig.ofCase(CASE).adopt()) {
             rig.patch("1", "{}");
             rig.database.alter("UPDATE switchback_things.fences SET epoch = epoch + 1");
-            during(rig.database, ROOT, () -> new PostgresShard(rig.site()).collectTombstones(List.of()));
+            during(rig.database, ROOT, () -> new PostgresShard(rig.datasetShard()).collectTombstones(List.of()));
             assertThat(rig.database.texts("SELECT k1 FROM switchback_things.versions"))
                     .containsExactly("1");
         }

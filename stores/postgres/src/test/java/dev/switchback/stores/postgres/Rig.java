@@ -32,11 +32,11 @@ import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.postgres.codegen.LeastEpoch;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
-import dev.switchback.stores.postgres.shard.Refit;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Regeneration;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
@@ -195,17 +195,17 @@ final class Rig implements AutoCloseable {
         Inspection.Amended found =
                 driver.inspect(new Inspection.OfAmendment(store, slicing, layout, next, plan, false, null, amendment));
         next = found.layout();
-        amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
+        amendment = new Amendment(CodeVersion.numberOf(amendment) + 1, found.structures());
         return this;
     }
 
     Rig prepareRefit() {
-        new Refit(site(), layout, next, null, amendment).prepare(PATIENT);
+        new Regeneration(datasetShard(), layout, next, null, amendment).prepare(PATIENT);
         return this;
     }
 
     Rig refit() {
-        OwedValues values = new OwedValues(swapFunctions().site());
+        OwedValues values = new OwedValues(swapFunctions().datasetShard());
         while (values.carrySome()) {
             // A chunk at a time.
         }
@@ -214,9 +214,10 @@ final class Rig implements AutoCloseable {
 
     /** What follows by itself where records have come to read differently. */
     Rig readmitIfOwed() {
-        try (Session session = site().server().brief()) {
-            if (LeastEpoch.doTagsStand(session, site().names())
-                    && !session.isTrue(site().names().scope().fill("SELECT EXISTS (TABLE ${state}.overhauls)"))) {
+        try (Session session = datasetShard().server().brief()) {
+            if (LeastEpoch.doTagsStand(session, datasetShard().names())
+                    && !session.isTrue(
+                            datasetShard().names().template().fill("SELECT EXISTS (TABLE ${state}.overhauls)"))) {
                 return this;
             }
         }
@@ -236,7 +237,7 @@ final class Rig implements AutoCloseable {
         MigrationOrders amended = migration(orders.migration().stage(), null);
         orders = new DatasetOrders(
                 orders.name(), orders.stage(), store, slicing, layout, amended, orders.shards(), Epoch.NONE, null);
-        new Refit(site(), layout, next, null, amendment).run(PATIENT);
+        new Regeneration(datasetShard(), layout, next, null, amendment).run(PATIENT);
         return this;
     }
 
@@ -318,8 +319,8 @@ final class Rig implements AutoCloseable {
         return orders;
     }
 
-    Site site() {
-        return ((PostgresShard) shard).site();
+    DatasetShard datasetShard() {
+        return ((PostgresShard) shard).datasetShard();
     }
 
     ShardFacts lookUnder(DatasetOrders held) {

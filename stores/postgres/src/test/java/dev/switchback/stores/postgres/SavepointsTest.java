@@ -26,8 +26,8 @@ class SavepointsTest {
             writeAndCheck(
                     rig.database,
                     role,
-                    rig.site().names().feed(),
-                    rig.site().names().feed());
+                    rig.datasetShard().names().feed(),
+                    rig.datasetShard().names().feed());
         }
     }
 

@@ -15,7 +15,7 @@ import dev.switchback.stores.api.Seals.State;
 import dev.switchback.stores.api.Seals.Unfinished;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -28,7 +28,7 @@ import org.postgresql.PGConnection;
 
 /** The commit after cutover, step by step. The agent is stopped, so the test is both holder and resolver. */
 class SealTest {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String BALANCES = "SELECT balance FROM accounts ORDER BY id";
 
     private static final String OUTWAIT_ORPHANS = NAMES.fill("SELECT ${sql}.outwait_orphans('{0}')");

@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,7 @@ class SequenceJumpTest {
             List<Long> next = nextValues(rig);
             assertThat(next.getFirst()).isEqualTo(104);
             assertThat(next.getLast()).isGreaterThan(GIVEN).isOdd();
-            assertThat(Transplant.of(rig.plan().design().structures())
+            assertThat(MoveSchema.of(rig.plan().design().structures())
                             .sequences()
                             .getFirst()
                             .start())

@@ -88,7 +88,7 @@ class SourceUpgradeTest {
     @ValueSource(booleans = {false, true})
     void aDiskFromBeforeTheUpgradeIsComparedWhole(boolean readmittedFirst) throws SQLException {
         leaveAsReleased(PLAIN);
-        rig.database.alter("DELETE FROM " + rig.site().names().state() + ".boot");
+        rig.database.alter("DELETE FROM " + rig.datasetShard().names().state() + ".boot");
 
         if (!readmittedFirst) {
             assertThat(upgraded().unchanged()).isFalse();
@@ -117,7 +117,7 @@ class SourceUpgradeTest {
 
     private void readmit() {
         DatasetOrders was = rig.orders();
-        PostgresShard shard = new PostgresShard(rig.site());
+        PostgresShard shard = new PostgresShard(rig.datasetShard());
         String boot = shard.look(was).orElseThrow().facts().boot();
         Epoch epoch = was.shards().getFirst().epoch().next();
         List<Route> routes = Collections.nCopies(

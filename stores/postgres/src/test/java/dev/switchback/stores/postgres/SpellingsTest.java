@@ -87,6 +87,9 @@ class SpellingsTest {
     }
 
     private boolean isOutdated() {
-        return new PostgresShard(rig.site()).look(rig.orders()).orElseThrow().outdated();
+        return new PostgresShard(rig.datasetShard())
+                .look(rig.orders())
+                .orElseThrow()
+                .outdated();
     }
 }

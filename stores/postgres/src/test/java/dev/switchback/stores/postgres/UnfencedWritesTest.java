@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old store comes back on a disk from before the move, and plain SQL writes it before any agent has reached it. */
 class UnfencedWritesTest {
-    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final String ROWS = "SELECT j::text FROM jobs j ORDER BY id";
     private static final String SAVED = NAMES.fill(
             "SELECT concat(label, ':', jsonb_path_query_first(rows, 'strict $.**.tries')) FROM ${state}.repairs WHERE rows ? 'displaced_from' ORDER BY label");

@@ -71,9 +71,9 @@ class UntouchedValuesTest {
     void aWriteWithNoConditionDoesNotAskWhetherTagsStand() throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree(TABLES)).adopt()) {
             rig.database.alter(
-                    rig.site()
+                    rig.datasetShard()
                             .names()
-                            .scope()
+                            .template()
                             .fill(
                                     "CREATE OR REPLACE FUNCTION ${code}.tags_stand() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END'"));
 

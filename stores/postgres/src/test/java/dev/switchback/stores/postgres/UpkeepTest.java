@@ -45,7 +45,7 @@ class UpkeepTest {
         try (Rig rig = expanded()) {
             rig.database.write("DELETE FROM jobs WHERE id = 1");
             assertThat(versionsAfterASweep(rig.rollBack())).isOne();
-            new PostgresShard(rig.site()).mirror().divide();
+            new PostgresShard(rig.datasetShard()).mirror().divide();
             assertThat(versionsAfterASweep(rig)).isOne();
         }
     }
@@ -73,7 +73,7 @@ class UpkeepTest {
     }
 
     private static int versionsAfterASweep(Rig rig) throws SQLException {
-        PostgresShard shard = new PostgresShard(rig.site());
+        PostgresShard shard = new PostgresShard(rig.datasetShard());
         Optional<List<String>> after = Optional.of(List.of());
         while (after.isPresent()) {
             after = shard.collectTombstones(after.get());

@@ -10,7 +10,7 @@ import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -157,10 +157,10 @@ class ValuesTest {
             // A readmit would send these to an old store that had lost them.
             rig.old.alter(
                     "SET timezone = 'UTC'; SET datestyle = 'ISO'; SET intervalstyle = 'postgres'; SET extra_float_digits = 1; SET bytea_output = 'hex'");
-            Scope scope = Names.of(Fixtures.DATASET).scope();
-            assertThat(next.texts(scope.fill("SELECT record FROM ${move}.misfits ORDER BY k1")))
-                    .isEqualTo(rig.old.texts(
-                            scope.fill("SELECT unnest(${code}.load_old(${code}.keys_of('{3,4,5,6,7,8,9}')))::text")));
+            SqlTemplate template = Names.of(Fixtures.DATASET).template();
+            assertThat(next.texts(template.fill("SELECT record FROM ${move}.misfits ORDER BY k1")))
+                    .isEqualTo(rig.old.texts(template.fill(
+                            "SELECT unnest(${code}.load_old(${code}.keys_of('{3,4,5,6,7,8,9}')))::text")));
         }
     }
 
@@ -168,13 +168,13 @@ class ValuesTest {
     void anIndexIsShownThemAsJsonEvenOneThatAnEarlierReleaseMade() throws SQLException {
         try (Rig rig = new Rig(AwkwardValues.schema(), TABLES).adopt()) {
             Feed feed = Indexed.feed(rig);
-            Scope scope = Names.of(Fixtures.DATASET).scope();
+            SqlTemplate template = Names.of(Fixtures.DATASET).template();
             rig.database.alter(rig.database
                     .texts(
-                            scope.fill(
+                            template.fill(
                                     "SELECT replace(pg_get_functiondef('${feed}.documents_1'::regproc), 'load_shown', 'load_old')"))
                     .getFirst());
-            rig.database.alter(scope.fill("COMMENT ON SCHEMA ${code} IS NULL"));
+            rig.database.alter(template.fill("COMMENT ON SCHEMA ${code} IS NULL"));
             rig.follow();
 
             rig.database.write(AwkwardValues.turn(1));

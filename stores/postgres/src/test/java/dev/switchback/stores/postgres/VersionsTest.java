@@ -66,7 +66,7 @@ class VersionsTest {
             Version lost = rig.reconnect().patch("1", "{\"name\": \"lost\"}").version();
 
             backup.restore(Names.of(Fixtures.DATASET)
-                    .scope()
+                    .template()
                     .fill("""
                     UPDATE %s SET name = 'by SQL' WHERE id = 1; COMMENT ON SCHEMA ${code} IS '{"format": %d}';
                     DROP FUNCTION ${code}.restamp, ${code}.restamp_ahead;

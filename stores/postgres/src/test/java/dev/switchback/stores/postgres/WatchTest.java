@@ -6,7 +6,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.SessionSettings;
@@ -93,11 +93,11 @@ class WatchTest {
     void itTellsOfAMisfitAndWaitsForNoLock() throws SQLException {
         try (Rig rig = adopted().expand(PLAN).copy().verify();
                 Watched watched = new Watched(rig);
-                Session step = rig.site().server().background()) {
+                Session step = rig.datasetShard().server().background()) {
             watched.rest();
             step.begin("")
                     .execute("SET LOCAL idle_in_transaction_session_timeout = 0; LOCK "
-                            + rig.site().names().state() + ".misfits");
+                            + rig.datasetShard().names().state() + ".misfits");
             rig.database.write("SELECT pg_current_xact_id()");
             assertThat(watched.isStirred()).isTrue();
             step.commit("");
@@ -132,7 +132,7 @@ class WatchTest {
     private static final class Watched implements AutoCloseable {
         private final Rig rig;
         private final Server server;
-        private final Pulse pulse;
+        private final ChangePoller pulse;
         private Watch watch;
         private boolean told;
         private long nanos;
@@ -140,7 +140,7 @@ class WatchTest {
         Watched(Rig rig) {
             this.rig = rig;
             this.server = new Server(rig.database.url());
-            this.pulse = new Pulse(server, () -> nanos);
+            this.pulse = new ChangePoller(server, () -> nanos);
         }
 
         void rest() {
@@ -159,9 +159,13 @@ class WatchTest {
 
         boolean lookAndCover() {
             if (watch == null) {
-                watch = PostgresWatch.ofShard(rig.site(), pulse, rig.orders().migration());
+                watch = PostgresWatch.ofShard(
+                        rig.datasetShard(), pulse, rig.orders().migration());
             }
-            if (new PostgresShard(rig.site()).look(rig.orders()).orElseThrow().outdated()) {
+            if (new PostgresShard(rig.datasetShard())
+                    .look(rig.orders())
+                    .orElseThrow()
+                    .outdated()) {
                 rig.follow();
                 if (!rig.lookUnder(rig.orders()).admitted()) {
                     rig.readmit();

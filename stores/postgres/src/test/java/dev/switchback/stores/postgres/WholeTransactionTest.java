@@ -209,7 +209,9 @@ class WholeTransactionTest {
 
         assertThat(rig.old.texts("SELECT balance || 'x' || count(*) FROM history GROUP BY balance ORDER BY max(n)"))
                 .containsExactly("1x1", "2x1", "3x1200", "4x1200");
-        assertThat(rig.next.getFirst().texts(Names.of(Fixtures.DATASET).scope().fill("SELECT 1 FROM ${code}.steps")))
+        assertThat(rig.next
+                        .getFirst()
+                        .texts(Names.of(Fixtures.DATASET).template().fill("SELECT 1 FROM ${code}.steps")))
                 .isEmpty();
     }
 

@@ -29,8 +29,9 @@ class WriteFormsTest {
     private static final String ROWS = "SELECT (owner, n, state, cents)::text FROM %s ORDER BY 1";
     private static final String CONTENT =
             "SELECT owner || ' ' || array_agg(s ORDER BY n, state)::text FROM slips s GROUP BY owner";
-    private static final String VERSIONS =
-            Names.of(Fixtures.DATASET).scope().fill("SELECT concat_ws(' ', k1, epoch, counter) FROM ${state}.versions");
+    private static final String VERSIONS = Names.of(Fixtures.DATASET)
+            .template()
+            .fill("SELECT concat_ws(' ', k1, epoch, counter) FROM ${state}.versions");
     private static final String RUNNERS = Fixtures.text("forms/runners.sql");
     private static final String PLAN = """
             dataset: {owners: [id], slips: [owner]}

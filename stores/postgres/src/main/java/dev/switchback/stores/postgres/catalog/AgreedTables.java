@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param unseen columns that have been added since
  * @param queries by the id of each layout whose own query would take those in: one that does not
  */
-public record AgreedTables(List<Table> tables, List<Doomed> unseen, Map<Long, String> queries) {
+public record AgreedTables(List<Table> tables, List<DropTarget> unseen, Map<Long, String> queries) {
     private static final String SETTING = "switchback.agreed_tables";
 
     public void set(Session session) {

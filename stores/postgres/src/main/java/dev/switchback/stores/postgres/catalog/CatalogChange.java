@@ -4,8 +4,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param columns new columns of tables that existed
  * @param touched objects that existed, and were altered, written or dropped, or had something attached
  */
-public record CatalogChange(List<Added> objects, List<Doomed> columns, List<String> touched) {
+public record CatalogChange(List<Added> objects, List<DropTarget> columns, List<String> touched) {
     /** As a DROP statement names it. */
     public record Added(String type, String identity) {
         /** The scope, with the objects as the arrays {@code types} and {@code identities}. */
-        static Scope asArrays(Scope scope, List<Added> objects) {
-            return scope.with(
+        static SqlTemplate asArrays(SqlTemplate template, List<Added> objects) {
+            return template.with(
                             "types",
                             Sql.textArray(objects.stream().map(Added::type).toList()))
                     .with(
@@ -68,7 +68,7 @@ public record CatalogChange(List<Added> objects, List<Doomed> columns, List<Stri
         Map<Address, String> after = snapshot(session);
 
         List<Added> objects = new ArrayList<>();
-        List<Doomed> columns = new ArrayList<>();
+        List<DropTarget> columns = new ArrayList<>();
         List<String> touched = new ArrayList<>();
         List<Address> changed = before.keySet().stream()
                 .filter(address -> !Objects.equals(before.get(address), after.get(address)))
@@ -85,7 +85,7 @@ public record CatalogChange(List<Added> objects, List<Doomed> columns, List<Stri
                 continue;
             }
             if (object.table() != null) {
-                columns.add(new Doomed(object.table(), object.column()));
+                columns.add(new DropTarget(object.table(), object.column()));
             } else if (object.belongsTo().isEmpty()) {
                 objects.add(new Added(object.type(), Objects.requireNonNull(object.identity())));
             } else {
@@ -97,7 +97,7 @@ public record CatalogChange(List<Added> objects, List<Doomed> columns, List<Stri
     }
 
     private static Map<Address, String> snapshot(Session session) {
-        return session.records(new Scope().render("catalog/catalog#objects"), Marked.class).stream()
+        return session.records(new SqlTemplate().render("catalog/catalog#objects"), Marked.class).stream()
                 .collect(Collectors.toMap(Marked::address, Marked::mark));
     }
 
@@ -105,6 +105,6 @@ public record CatalogChange(List<Added> objects, List<Doomed> columns, List<Stri
         return addresses.isEmpty()
                 ? List.of()
                 : session.records(
-                        new Scope().render("catalog/catalog#describe"), Described.class, Json.text(addresses));
+                        new SqlTemplate().render("catalog/catalog#describe"), Described.class, Json.text(addresses));
     }
 }

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
 /**
  * What must suit between the databases of a move.
@@ -12,7 +12,7 @@ import dev.switchback.stores.postgres.sql.Scope;
  */
 public record DatabaseTraits(String encoding, String collation, String collationVersion, String ordering, int release) {
     public static DatabaseTraits read(Session session) {
-        return session.records(new Scope().render("plan/survey#database"), DatabaseTraits.class)
+        return session.records(new SqlTemplate().render("plan/survey#database"), DatabaseTraits.class)
                 .getFirst();
     }
 }

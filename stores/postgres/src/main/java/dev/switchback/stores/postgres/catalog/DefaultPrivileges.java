@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.catalog;
 
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Fills in default_privileges.sql, for objects that are to have another's rights and no more. */
@@ -12,6 +12,6 @@ public final class DefaultPrivileges {
     public static String revokeOn(List<String> objects) {
         return objects.isEmpty()
                 ? ""
-                : new Scope().with("objects", Sql.textArray(objects)).render("catalog/default_privileges");
+                : new SqlTemplate().with("objects", Sql.textArray(objects)).render("catalog/default_privileges");
     }
 }

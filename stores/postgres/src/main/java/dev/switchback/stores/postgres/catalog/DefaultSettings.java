@@ -5,8 +5,8 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -65,7 +65,7 @@ public final class DefaultSettings {
     }
 
     public static String givenToRole(String setting) {
-        return new Scope().with("setting", Sql.literal(setting)).render("model/conversions#given_to_role");
+        return new SqlTemplate().with("setting", Sql.literal(setting)).render("model/conversions#given_to_role");
     }
 
     /** Empty if the login fails, as it does for a DateStyle that the driver refuses. */

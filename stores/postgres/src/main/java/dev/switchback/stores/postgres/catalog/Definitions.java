@@ -4,7 +4,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Definition.Address;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,15 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads definitions from one database. It empties the transaction's search path, until {@link #restoreSearchPath}. */
 public final class Definitions {
-    private static final Scope SCOPE = new Scope()
-            .with("ours", new Scope().render("catalog/definitions#ours"))
-            .with("comments", new Scope().render("catalog/definitions#comments"))
-            .with("aggregate", new Scope().render("catalog/definitions#aggregate"))
-            .with("needs", new Scope().render("catalog/definitions#needs"));
+    private static final SqlTemplate SCOPE = new SqlTemplate()
+            .with("ours", new SqlTemplate().render("catalog/definitions#ours"))
+            .with("comments", new SqlTemplate().render("catalog/definitions#comments"))
+            .with("aggregate", new SqlTemplate().render("catalog/definitions#aggregate"))
+            .with("needs", new SqlTemplate().render("catalog/definitions#needs"));
 
     private final Session session;
     private final List<String> tables;
-    private final List<Doomed> doomed;
+    private final List<DropTarget> doomed;
     private final String searchPath;
     private final List<String> searched;
     private final Map<Address, Definition> known = new HashMap<>();
@@ -43,7 +43,7 @@ public final class Definitions {
     public record OwnedSequence(Address sequence, String column, String sql) {}
 
     /** Of tables and views only {@code tables} get SQL, which leaves out the {@code doomed} columns. */
-    public Definitions(Session session, List<String> tables, List<Doomed> doomed) {
+    public Definitions(Session session, List<String> tables, List<DropTarget> doomed) {
         this.session = session;
         this.tables = tables;
         this.doomed = doomed;
@@ -52,7 +52,7 @@ public final class Definitions {
         session.execute("SET LOCAL search_path = '';" + SCOPE.render("catalog/definitions#pin_formats"));
     }
 
-    public static Scope scope() {
+    public static SqlTemplate template() {
         return SCOPE;
     }
 

@@ -9,8 +9,8 @@ import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +46,7 @@ public record Group(Layout layout) {
                 .filter(spec -> !spec.standsForMany())
                 .map(TableSpec::name)
                 .toList();
-        return new Scope()
+        return new SqlTemplate()
                 .with("everything", specs.contains(TableSpec.EVERY_TABLE))
                 .with("schemas", Sql.textArray(schemas))
                 .with("named", Sql.textArray(named))
@@ -82,7 +82,7 @@ public record Group(Layout layout) {
     }
 
     /** The group as it is now. */
-    Mapping resolve(Resolver resolver) {
+    Mapping resolve(LayoutResolver resolver) {
         Session session = resolver.session();
         List<Table> movable = Table.findAll(session, tableNames(session)).stream()
                 .filter(table -> flawOf(table) == null)
@@ -102,13 +102,13 @@ public record Group(Layout layout) {
                     "make it again as it was, or run rollback --all");
         }
         return mappingOf(
-                Resolver.plain(session, names, Slicing.OF_A_GROUP.keyColumns()),
+                LayoutResolver.plain(session, names, Slicing.OF_A_GROUP.keyColumns()),
                 found,
                 table -> Json.read(Objects.requireNonNull(definitions.get(table.name())), Row.class)
                         .key());
     }
 
-    private Mapping mappingOf(Resolver resolver, List<Table> found, Function<Table, RowKey.Choice> keyOf) {
+    private Mapping mappingOf(LayoutResolver resolver, List<Table> found, Function<Table, RowKey.Choice> keyOf) {
         if (found.isEmpty()) {
             throw ProblemException.refused("no_such_table", "the group has no table", "create its tables first");
         }

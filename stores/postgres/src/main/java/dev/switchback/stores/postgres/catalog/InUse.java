@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.catalog;
 import dev.switchback.stores.postgres.catalog.CatalogChange.Added;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,7 +14,7 @@ public record InUse(Session session, Names names) {
     /** Those that can go with the migration, in their order. */
     public List<Added> unused(List<Added> made) {
         List<Added> kept = session.plainQuery(
-                scope(made)
+                template(made)
                         .with("ourSchemas", Sql.textArray(List.of(names.code(), names.move(), names.state())))
                         .render("catalog/in_use#kept"),
                 row -> made.get(row.getInt(1) - 1));
@@ -27,7 +27,9 @@ public record InUse(Session session, Names names) {
                 ? made
                 : Stream.concat(
                                 made.stream(),
-                                session.records(names.scope().render("catalog/in_use#inherited"), Added.class).stream())
+                                session
+                                        .records(names.template().render("catalog/in_use#inherited"), Added.class)
+                                        .stream())
                         .distinct()
                         .toList();
     }
@@ -37,13 +39,13 @@ public record InUse(Session session, Names names) {
         return kept.isEmpty()
                 ? ""
                 : Sql.lines(
-                        session.texts(names.scope().render("catalog/in_use#heirs")).stream()
+                        session.texts(names.template().render("catalog/in_use#heirs")).stream()
                                 .filter(heir -> session.isTrue("SELECT NOT is_old FROM " + heir + ".move"))
                                 .toList(),
-                        heir -> scope(kept).with("heir", heir).render("catalog/in_use#bequeath"));
+                        heir -> template(kept).with("heir", heir).render("catalog/in_use#bequeath"));
     }
 
-    private Scope scope(List<Added> objects) {
-        return Added.asArrays(names.scope(), objects);
+    private SqlTemplate template(List<Added> objects) {
+        return Added.asArrays(names.template(), objects);
     }
 }

@@ -5,8 +5,8 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -99,7 +99,7 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
      * do. Generated functions keep the search path that they were made under.
      */
     public static void useOwnOperators(Session session, Names names, List<String> tables) {
-        session.texts(new Scope().render("codegen/keys#put_operators_on_path"), (Object)
+        session.texts(new SqlTemplate().render("codegen/keys#put_operators_on_path"), (Object)
                 Stream.concat(tables.stream(), Stream.of(names.state() + ".versions"))
                         .toArray(String[]::new));
     }
@@ -109,16 +109,16 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
         return columns.stream().allMatch(Column::equalsExactly);
     }
 
-    public Scope scope() {
+    public SqlTemplate template() {
         int width = columns.size();
         String keyOfK = "ROW(" + Sql.columns("k.", parts()) + ")::" + names.code() + ".key";
-        return names.scope()
+        return names.template()
                 .with("storedKeyOfK", haveOneSpelling() ? keyOfK : names.code() + ".as_stored(" + keyOfK + ")")
                 .with(
                         "keepSpelling",
                         haveOneSpelling()
                                 ? ""
-                                : new Scope()
+                                : new SqlTemplate()
                                         .with("keyNames", partList(slicing))
                                         .with("keyOfExcluded", Sql.columns("excluded.", parts()))
                                         .render("codegen/keys#keep_spelling"))
@@ -146,7 +146,7 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
 
     /** A query for the table's rows, as {@code t}, with keys in ({@code _after}, {@code _upto}]. */
     public String between(String select, String table, List<String> keyColumns, String tail) {
-        return new Scope()
+        return new SqlTemplate()
                 .with("select", select)
                 .with("table", table)
                 .with("key", Sql.columns("t.", keyColumns))

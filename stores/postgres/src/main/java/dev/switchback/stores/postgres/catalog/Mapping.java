@@ -31,7 +31,7 @@ public record Mapping(
     }
 
     /** The fields that are still whole in a layout that lacks these tables and columns. */
-    public List<String> wholeFieldsWithout(List<Doomed> doomed) {
+    public List<String> wholeFieldsWithout(List<DropTarget> doomed) {
         return tables.stream()
                 .filter(table -> table.source() == TableSpec.Source.ARRAY
                         && doomed.stream().noneMatch(each -> each.table().equals(table.name())))

@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,8 +24,8 @@ public record Preparing(
 
     /** The writers are JSON, from the old store. */
     public static Preparing of(Session newStore, List<String> tables, String writers) {
-        Scope scope = new Scope();
-        String needs = scope.with("mayBecome", scope.render("move/move_preparing#may_become"))
+        SqlTemplate template = new SqlTemplate();
+        String needs = template.with("mayBecome", template.render("move/move_preparing#may_become"))
                 .render("move/move_preparing#needs");
         return newStore.records(needs, Preparing.class, tables.toArray(String[]::new), writers)
                 .getFirst();

@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -103,7 +103,7 @@ public record RowKey(Names names, MappedTable table) {
 
     /** The statement that drops all such indexes of the dataset. */
     public static String dropIndexes(Names names) {
-        return new Scope().with("prefix", Sql.literal(indexPrefix(names))).render("catalog/group#drop_indexes");
+        return new SqlTemplate().with("prefix", Sql.literal(indexPrefix(names))).render("catalog/group#drop_indexes");
     }
 
     private static String indexPrefix(Names names) {

@@ -4,7 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -39,10 +39,10 @@ public final class SameDatabase {
         if (place == shards.size()) {
             return;
         }
-        Scope scope = new Scope().with("trial", trial).with("place", place);
+        SqlTemplate template = new SqlTemplate().with("trial", trial).with("place", place);
         try (Session session = shards.get(place).server().background()) {
-            session.begin("").execute(scope.render("catalog/same_database#mark"));
-            int first = Math.toIntExact(session.number(scope.render("catalog/same_database#first_mark")));
+            session.begin("").execute(template.render("catalog/same_database#mark"));
+            int first = Math.toIntExact(session.number(template.render("catalog/same_database#first_mark")));
             if (first < place) {
                 throw ProblemException.refused(
                         "same_database",

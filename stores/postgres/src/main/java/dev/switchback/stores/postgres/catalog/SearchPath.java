@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.catalog;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +21,12 @@ public final class SearchPath {
 
     /** The path for a function that needs one more schema. */
     public static String followedBy(Session session, @Nullable String schema) {
-        return session.texts(new Scope().render("catalog/search_path#with_temp_last"), schema)
+        return session.texts(new SqlTemplate().render("catalog/search_path#with_temp_last"), schema)
                 .getFirst();
     }
 
     public static List<Exposure> exposures(Session session, List<String> tables) {
-        return session.records(new Scope().render("catalog/search_path#exposures"), Exposure.class, (Object)
+        return session.records(new SqlTemplate().render("catalog/search_path#exposures"), Exposure.class, (Object)
                 tables.toArray(String[]::new));
     }
 

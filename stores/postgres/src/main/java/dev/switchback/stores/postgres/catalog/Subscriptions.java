@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.catalog;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** The subscriptions that write a dataset's tables. Their writes are captured, but they cannot follow a table to its new layout. */
@@ -23,7 +23,7 @@ public final class Subscriptions {
     }
 
     static String feedingQuery(String tables) {
-        return new Scope().with("tables", tables).render("catalog/subscriptions#feeding");
+        return new SqlTemplate().with("tables", tables).render("catalog/subscriptions#feeding");
     }
 
     /** For a move, which takes all of the dataset's tables. */
@@ -31,7 +31,7 @@ public final class Subscriptions {
         return inTheWay(
                 session,
                 session.texts(
-                        names.scope()
+                        names.template()
                                 .fill(
                                         "SELECT unnest(tables) FROM ${state}.state WHERE EXISTS (SELECT FROM pg_subscription_rel)")));
     }

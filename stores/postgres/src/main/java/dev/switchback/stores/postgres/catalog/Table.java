@@ -4,8 +4,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -42,10 +42,10 @@ public record Table(
         long rows) {
 
     /** A condition on {@code m}, a row of pg_class. */
-    public static final String HIDES_ROWS = new Scope().render("catalog/catalog#hides_rows");
+    public static final String HIDES_ROWS = new SqlTemplate().render("catalog/catalog#hides_rows");
 
     /** A condition on {@code a}, a row of pg_attribute. */
-    public static final String NEVER_NULL = new Scope().render("catalog/catalog#never_null");
+    public static final String NEVER_NULL = new SqlTemplate().render("catalog/catalog#never_null");
 
     /** {@code baseType} has no length or precision, so a cast to it never rounds or cuts a value. */
     public record Column(
@@ -150,9 +150,9 @@ public record Table(
         return List.of(Json.read(session.texts(query, name).getFirst(), Column[].class));
     }
 
-    private static Scope withColumns() {
-        Scope scope = new Scope().with("neverNull", NEVER_NULL);
-        return scope.with("columns", scope.render("catalog/catalog#columns"));
+    private static SqlTemplate withColumns() {
+        SqlTemplate template = new SqlTemplate().with("neverNull", NEVER_NULL);
+        return template.with("columns", template.render("catalog/catalog#columns"));
     }
 
     public static Table require(Session session, String name) {
@@ -162,9 +162,9 @@ public record Table(
     }
 
     /** As it will be after contract. */
-    Table without(List<Doomed> doomed) {
+    Table without(List<DropTarget> doomed) {
         List<Column> staying = columns.stream()
-                .filter(column -> !doomed.contains(new Doomed(name, column.name())))
+                .filter(column -> !doomed.contains(new DropTarget(name, column.name())))
                 .toList();
         return new Table(
                 name,

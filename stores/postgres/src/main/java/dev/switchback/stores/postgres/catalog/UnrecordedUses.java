@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +92,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
     }
 
     private static String sql(String name) {
-        return new Scope().render("catalog/unrecorded_uses#" + name);
+        return new SqlTemplate().render("catalog/unrecorded_uses#" + name);
     }
 
     private static String[] tablesIn(String body) {

@@ -3,15 +3,15 @@ package dev.switchback.stores.postgres.catalog;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Reads what a database has besides its tables, by whole_database.sql. */
 public record WholeDatabase(Session session) {
     private static final String QUERIES = "catalog/whole_database#";
-    private static final Scope SCOPE = new Scope()
-            .with("objects", new Scope().render(QUERIES + "objects"))
-            .with("grantee", new Scope().render(QUERIES + "grantee"));
+    private static final SqlTemplate SCOPE = new SqlTemplate()
+            .with("objects", new SqlTemplate().render(QUERIES + "objects"))
+            .with("grantee", new SqlTemplate().render(QUERIES + "grantee"));
 
     /** It is {@code filled} if it is materialized, and has been refreshed. */
     public record View(String name, boolean filled) {}

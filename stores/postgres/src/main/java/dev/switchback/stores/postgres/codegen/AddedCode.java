@@ -8,8 +8,8 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public record AddedCode(Blueprint blueprint) {
         if (!session.hasRelation(names.code() + ".added_columns")) {
             return;
         }
-        String takeUp = names.scope().render(TEMPLATES + "take_up");
+        String takeUp = names.template().render(TEMPLATES + "take_up");
         Optional<List<String>> last = Optional.empty();
         do {
             last = session.query(
@@ -37,21 +37,22 @@ public record AddedCode(Blueprint blueprint) {
 
     /** The origins of the columns that this shard of a move has dropped from the dataset's tables. */
     public static List<String> droppedColumns(Session session, Names names, boolean isOld, int shard) {
-        return session.texts(withOrigin(names.scope(), isOld, shard).get("droppedColumns"));
+        return session.texts(withOrigin(names.template(), isOld, shard).get("droppedColumns"));
     }
 
-    private static Scope withOrigin(Scope scope, boolean isOld, int shard) {
+    private static SqlTemplate withOrigin(SqlTemplate template, boolean isOld, int shard) {
         String server = Sql.literal((isOld ? "old " : "new ") + shard);
-        Scope withOrigin = scope.with("origin", scope.with("server", server).render(TEMPLATES + "origin"));
+        SqlTemplate withOrigin =
+                template.with("origin", template.with("server", server).render(TEMPLATES + "origin"));
         return withOrigin.with("droppedColumns", withOrigin.render(TEMPLATES + "dropped_columns"));
     }
 
-    String functions(Scope scope) {
+    String functions(SqlTemplate template) {
         Keys keys = blueprint.keys();
         Move move = Objects.requireNonNull(blueprint.move());
-        return withOrigin(StoreCode.storing(scope), move.isOld(), move.shard())
+        return withOrigin(StoreCode.storing(template), move.isOld(), move.shard())
                 .with("knownColumns", Sql.list(blueprint.tables(), this::knownOf))
-                .with("mayBeWider", blueprint.isOfAGroup() ? scope.render("codegen/group#may_be_wider") : "true")
+                .with("mayBeWider", blueprint.isOfAGroup() ? template.render("codegen/group#may_be_wider") : "true")
                 .with(
                         "sharingKeys",
                         Sql.textArray(blueprint.tables().stream()
@@ -87,7 +88,7 @@ public record AddedCode(Blueprint blueprint) {
     /** A condition that the planner turns into a constant. */
     String hasAddedColumns() {
         return blueprint
-                .scope()
+                .template()
                 .with("scans", blueprint.pins().scans(blueprint.tables()))
                 .fill("(${code}.has_added_columns() AND (true OR EXISTS (${scans})))");
     }

@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 
@@ -34,7 +34,7 @@ final class Assignments {
         if (SMALL_TYPES.contains(column.baseType())) {
             return given;
         }
-        return new Scope()
+        return new SqlTemplate()
                 .with("held", "t." + column.quoted())
                 .with("type", form.typeOf(column))
                 .with("collate", column.collate())

@@ -1,13 +1,13 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.spec.Layout;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Resolver;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Errors;
@@ -15,10 +15,10 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Staging;
-import dev.switchback.stores.postgres.model.Transplant;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -69,20 +69,25 @@ public record Blueprint(
     public record Migration(Mapping next, Expansion expansion, boolean attached, boolean mapsNothing) {}
 
     public static Blueprint single(
-            Session session, Keys keys, long generation, Layout layout, List<Field> remembered, List<Doomed> doomed) {
-        Mapping only = new Resolver(session, keys.names(), keys.slicing().keyColumns(), doomed, List.of())
+            Session session,
+            Keys keys,
+            long generation,
+            Layout layout,
+            List<Field> remembered,
+            List<DropTarget> doomed) {
+        Mapping only = new LayoutResolver(session, keys.names(), keys.slicing().keyColumns(), doomed, List.of())
                 .resolve(layout, null);
         return new Blueprint(keys, generation, only, Field.of(only, remembered), null, null);
     }
 
     /** A move's new layout, alone in its database, whose record has the fields and types of the old store's. */
     public static Blueprint transplanted(
-            Session session, Keys keys, long generation, Layout layout, Transplant transplant) {
+            Session session, Keys keys, long generation, Layout layout, MoveSchema transplant) {
         if (layout.holdsAGroup()) {
             Mapping group = new Group(layout).resolve(session, keys.names(), transplant.wholeRows());
             return new Blueprint(keys, generation, group, transplant.fields(), null, null);
         }
-        Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
+        Mapping own = LayoutResolver.plain(session, keys.names(), keys.slicing().keyColumns())
                 .resolve(layout, transplant.record());
         Mapping only = own.giving(transplant.record(), own.wholeFields());
         return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null, null);
@@ -99,7 +104,7 @@ public record Blueprint(
     }
 
     public Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
-        Mapping next = new Resolver(
+        Mapping next = new LayoutResolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
                 .resolve(Staging.staged(session, expansion.replacements(), layout, old), old.fields());
         if (Objects.equals(layout.record(), old.layout().record())) {
@@ -181,10 +186,10 @@ public record Blueprint(
     }
 
     public List<Column> oldOnlyColumns(MappedTable table) {
-        List<Doomed> doomed =
+        List<DropTarget> doomed =
                 migration == null ? List.of() : migration.expansion().doomed();
         return table.stored().stream()
-                .filter(column -> isDropped(table) || doomed.contains(new Doomed(table.name(), column.name())))
+                .filter(column -> isDropped(table) || doomed.contains(new DropTarget(table.name(), column.name())))
                 .toList();
     }
 
@@ -192,15 +197,15 @@ public record Blueprint(
         return migration != null && !migration.next().has(table.name());
     }
 
-    public Pins pins() {
-        return new Pins(this);
+    public PinnedViews pins() {
+        return new PinnedViews(this);
     }
 
-    public Scope scope() {
-        Scope ordinary = new PendingCode(this)
-                .aroundStoring(OwnZone.switching(Errors.addTo(withRoot(keys.scope()))))
+    public SqlTemplate template() {
+        SqlTemplate ordinary = new PendingCode(this)
+                .aroundStoring(OwnZone.switching(Errors.addTo(withRoot(keys.template()))))
                 .with("fences", keys.names().state() + ".fences")
-                .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))
+                .with("hearWarnings", new SqlTemplate().render("jdbc/session#hear_warnings"))
                 .with("floor", 0)
                 .with(
                         "pinned",
@@ -219,14 +224,15 @@ public record Blueprint(
                 .with(
                         "mirror",
                         migration == null ? 0 : migration.next().layout().id().value());
-        return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
+        return move == null ? ordinary : MoveCode.template(ordinary, keys, move);
     }
 
-    private Scope withRoot(Scope scope) {
+    private SqlTemplate withRoot(SqlTemplate template) {
         MappedTable root = old.root();
         List<String> key = isOfAGroup() ? keys.slicing().keyColumns() : root.key();
         String seesAllRows = isOfAGroup() ? "true" : pins().seesAllRows(old);
-        Scope named = scope.with("root", isOfAGroup() ? scope.render("codegen/group#root") : pins().table(root))
+        SqlTemplate named = template.with(
+                        "root", isOfAGroup() ? template.render("codegen/group#root") : pins().table(root))
                 .with("rootTable", root.name())
                 .with("rootName", Sql.literal(root.name()))
                 .with("rootKey", keys.of("t.", key))

@@ -4,8 +4,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -28,10 +28,10 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
      * Of the records whose keys are in this relation, adds those with values as {@code later} or {@code underLock}. A value in
      * a new table of one database cannot wait, because every write to the old tables would put the default in its place.
      */
-    public Scope sortedAmong(String noted) {
+    public SqlTemplate sortedAmong(String noted) {
         boolean moving = blueprint.move() != null;
         return blueprint
-                .scope()
+                .template()
                 .with(
                         "later",
                         moving
@@ -48,25 +48,27 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         if (move == null) {
             return hasTablesToScan() ? stopNoting + withKeys(rows).render("codegen/amend#carry_in_one_database") : "";
         }
-        Scope scope =
-                blueprint.scope().with("oldCode", code.oldCode()).with("keys", keysInAMove(code.oldCode() + ".noted"));
+        SqlTemplate template = blueprint
+                .template()
+                .with("oldCode", code.oldCode())
+                .with("keys", keysInAMove(code.oldCode() + ".noted"));
         String carry = stopNoting
-                + scope.render("codegen/amend#carry_in_a_move")
-                + (hasTablesToScan() ? "\n" + scope.render("codegen/amend#owe") : "");
+                + template.render("codegen/amend#carry_in_a_move")
+                + (hasTablesToScan() ? "\n" + template.render("codegen/amend#owe") : "");
         return move.isOld() || changes.columns().isEmpty() ? carry : widenMisfits(session, code) + "\n" + carry;
     }
 
     /** The keys with values, among the first records. */
-    public Scope withSampledKeys(int sample) {
-        String keys = blueprint.scope().with("sample", sample).fill("${code}.keys_between(NULL, NULL, ${sample})");
+    public SqlTemplate withSampledKeys(int sample) {
+        String keys = blueprint.template().with("sample", sample).fill("${code}.keys_between(NULL, NULL, ${sample})");
         return withKeys(table -> "("
                 + new LayoutCode(blueprint).heldForKeys(table).replace("unnest(_keys)", "unnest(" + keys + ")") + ")");
     }
 
     /** Adds {@code inOld} and {@code inNew}, the keys with values in each layout of one database. */
-    private Scope withKeys(Function<MappedTable, String> rows) {
+    private SqlTemplate withKeys(Function<MappedTable, String> rows) {
         return blueprint
-                .scope()
+                .template()
                 .with(
                         "inOld",
                         keysWithValues(
@@ -85,7 +87,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
     }
 
     private Function<MappedTable, String> rowsOf(String noted) {
-        return table -> new Scope()
+        return table -> new SqlTemplate()
                 .with("noted", noted)
                 .with("table", table.name())
                 .with("matches", blueprint.keys().matches("t.", table.key()))
@@ -100,11 +102,13 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
 
     private String keysInGroup(@Nullable String noted) {
         return Sql.join("\nUNION ", tablesToScan(), table -> {
-            Scope scope = blueprint.keys().names().scope().with("table", Sql.literal(table.name()));
-            return scope.with("holdsValue", Sql.literal(holdsValue(table)))
+            SqlTemplate template = blueprint.keys().names().template().with("table", Sql.literal(table.name()));
+            return template.with("holdsValue", Sql.literal(holdsValue(table)))
                     .with(
                             "among",
-                            noted == null ? "NULL" : scope.with("noted", noted).render("codegen/group#noted"))
+                            noted == null
+                                    ? "NULL"
+                                    : template.with("noted", noted).render("codegen/group#noted"))
                     .render("codegen/group#keys_with_values");
         });
     }
@@ -121,7 +125,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
     private String keysWithValues(List<MappedTable> tables, Function<MappedTable, String> rows) {
         List<MappedTable> altered = altered(tables);
         return altered.isEmpty()
-                ? blueprint.scope().fill("'{}'::${code}.key[]")
+                ? blueprint.template().fill("'{}'::${code}.key[]")
                 : "ARRAY(" + keysQuery(altered, rows) + ")";
     }
 
@@ -129,7 +133,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         return Sql.join(
                 "\nUNION ",
                 altered,
-                table -> new Scope()
+                table -> new SqlTemplate()
                         .with("key", blueprint.keys().of("t.", table.key()))
                         .with("keyColumns", Sql.columns("t.", table.key()))
                         .with("table", rows.apply(table))
@@ -155,9 +159,9 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         }
         List<String> before = attributes(session, code.oldCode() + ".record");
         return blueprint
-                .scope()
+                .template()
                 .with("oldCode", code.oldCode())
-                .with("pinned", form.pinned(blueprint.scope()))
+                .with("pinned", form.pinned(blueprint.template()))
                 .with(
                         "fields",
                         Sql.list(

@@ -5,10 +5,10 @@ import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.FactKey;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -70,13 +70,13 @@ public record Changes(Session session, Names names) {
     /** Since the functions were made. */
     public Found found() {
         return new Found(
-                session.records(names.scope().render("codegen/amend#changed_columns"), Column.class),
-                session.records(names.scope().render("codegen/amend#added_rules"), Alteration.Rule.class));
+                session.records(names.template().render("codegen/amend#changed_columns"), Column.class),
+                session.records(names.template().render("codegen/amend#added_rules"), Alteration.Rule.class));
     }
 
     public List<Redefined> definitions() {
         return Facts.areKept(session, names)
-                ? session.records(names.scope().render("shard/changes#definitions"), Redefined.class)
+                ? session.records(names.template().render("shard/changes#definitions"), Redefined.class)
                 : List.of();
     }
 
@@ -84,8 +84,8 @@ public record Changes(Session session, Names names) {
     public List<Redefined> gainedRules() {
         return Facts.areKept(session, names)
                 ? session.records(
-                        names.scope()
-                                .with("rules", new Scope().render("codegen/facts#rules"))
+                        names.template()
+                                .with("rules", new SqlTemplate().render("codegen/facts#rules"))
                                 .render("shard/changes#gained_rules"),
                         Redefined.class)
                 : List.of();
@@ -103,7 +103,7 @@ public record Changes(Session session, Names names) {
         return !areKnown()
                 ? List.of()
                 : Stream.concat(
-                                session.texts(names.scope().render("shard/changes#in_words")).stream(),
+                                session.texts(names.template().render("shard/changes#in_words")).stream(),
                                 definitions().stream()
                                         .filter(Redefined::unsettled)
                                         .map(Redefined::inWords))
@@ -112,7 +112,7 @@ public record Changes(Session session, Names names) {
 
     /** What stands against the verdict, if anything does. */
     public Optional<Blocker> fault(
-            Stamp stamp,
+            CodeVersion stamp,
             @Nullable Amendment wanted,
             boolean shapeChanged,
             List<String> disabled,
@@ -167,7 +167,7 @@ public record Changes(Session session, Names names) {
     private boolean hasOnlyGainedPartitionsInAMove() {
         return Facts.areKept(session, names)
                 && session.hasSchema(names.move())
-                && session.isTrue(names.scope().render("shard/changes#only_gained_partitions"));
+                && session.isTrue(names.template().render("shard/changes#only_gained_partitions"));
     }
 
     private static String some(List<String> changes) {
@@ -183,7 +183,7 @@ public record Changes(Session session, Names names) {
         if (!Facts.areKept(session, names)) {
             return Optional.empty();
         }
-        String read = names.scope().fill("SELECT coalesce(last_change, '') FROM ${code}.reading");
+        String read = names.template().fill("SELECT coalesce(last_change, '') FROM ${code}.reading");
         List<String> words = session.texts(read + " WHERE fingerprint = ?", seen);
         if (words.isEmpty()) {
             Facts.note(session, names);

@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Parcels;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Sizes a chunk of a move by one scan of its rows, where each is a record. */
@@ -23,7 +23,7 @@ record ChunkEndCode(Blueprint blueprint, RecordCode records) {
                                 Sql.join(" + ", blueprint.old().fields(), ChunkEndCode::bytes),
                                 andInLink),
                 "WINDOW so_far AS (ORDER BY " + Sql.columns("t.", key) + " ROWS UNBOUNDED PRECEDING)");
-        return new Scope()
+        return new SqlTemplate()
                 .with("running", running)
                 .with("parcelBytes", Parcels.BYTES)
                 .render("move/move_ranges#chunk_end_by_one_scan");

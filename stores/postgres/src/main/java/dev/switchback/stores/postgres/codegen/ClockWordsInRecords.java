@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -39,7 +39,7 @@ record ClockWordsInRecords(Blueprint blueprint, LayoutCode layouts) {
                         .toList();
     }
 
-    private Scope scopeOf(MappedTable table) {
-        return layouts.scopeOf(table).with("firstLetters", new Scope().render(TEMPLATES + "first_letters"));
+    private SqlTemplate scopeOf(MappedTable table) {
+        return layouts.scopeOf(table).with("firstLetters", new SqlTemplate().render(TEMPLATES + "first_letters"));
     }
 }

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -18,26 +18,26 @@ public record CodeSwap(Names names) {
     /** The tables must be locked. */
     public String activate(Blueprint blueprint) {
         return "\n"
-                + names.scope()
+                + names.template()
                         .with("generation", blueprint.generation())
                         .with("tables", Sql.textArray(blueprint.tableNames()))
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard/shard#describe_code")
-                + "\n" + names.scope().render("codegen/record_form#point_indexes_at_shown")
-                + "\n" + UnnotedWrites.suspect(blueprint.scope())
+                + "\n" + names.template().render("codegen/record_form#point_indexes_at_shown")
+                + "\n" + UnnotedWrites.suspect(blueprint.template())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
                 + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
                 + "\n" + new Generator(blueprint).triggers()
-                + new Trust(names).bindGuards();
+                + new TrustCode(names).bindGuards();
     }
 
     public String dropOld() {
-        return Shelf.dropSchemaUnlessRead(oldCode());
+        return DeferredDrops.dropSchemaUnlessRead(oldCode());
     }
 
     /** Records the columns and triggers that the functions were made for. */
     public String seal() {
-        return "\n" + names.scope().render("shard/shard#seal_code");
+        return "\n" + names.template().render("shard/shard#seal_code");
     }
 
     public String oldCode() {

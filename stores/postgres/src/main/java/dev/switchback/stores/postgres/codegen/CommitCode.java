@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
 /** Fills in the templates of the commit after a move's cutover: move_seal.sql, move_slots.sql and move_decisions.sql. */
 public final class CommitCode {
@@ -13,8 +13,8 @@ public final class CommitCode {
 
     private CommitCode() {}
 
-    public static Scope addTo(Scope scope, Names names) {
-        return scope.with("held", names.setting("held"))
+    public static SqlTemplate addTo(SqlTemplate template, Names names) {
+        return template.with("held", names.setting("held"))
                 .with("heldLink", names.setting("held_link"))
                 .with("lone", names.setting("lone"))
                 .with("onlyItsRow", names.setting("only_its_row"))
@@ -25,17 +25,17 @@ public final class CommitCode {
                 .with("anyGuard", Sql.literal(GUARD))
                 .with("guard", Sql.literal(GUARD + (names.dataset().hashCode() & Integer.MAX_VALUE)))
                 .with("notedWriters", names.setting("noted_writers"))
-                .with("mayBecome", scope.render("move/move_preparing#may_become"))
+                .with("mayBecome", template.render("move/move_preparing#may_become"))
                 .with("holdMillis", HOLD_MILLIS)
-                .with("runOfServer", scope.render("move/move_slots#run_of_server"));
+                .with("runOfServer", template.render("move/move_slots#run_of_server"));
     }
 
-    static String functions(Scope scope) {
+    static String functions(SqlTemplate template) {
         return String.join(
                 "\n",
-                scope.render("move/move_decisions#functions"),
-                scope.render("move/move_slots#functions"),
-                scope.render("move/move_preparing#functions"),
-                scope.render("move/move_seal#functions"));
+                template.render("move/move_decisions#functions"),
+                template.render("move/move_slots#functions"),
+                template.render("move/move_preparing#functions"),
+                template.render("move/move_seal#functions"));
     }
 }

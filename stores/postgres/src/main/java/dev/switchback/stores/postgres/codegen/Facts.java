@@ -13,8 +13,8 @@ import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -53,42 +53,42 @@ public record Facts(Blueprint blueprint) {
 
     /** The indexes that a move's new store has built are the old store's, so it is a change if one goes. */
     public static String agreeOnBuiltIndexes(Session session, Names names) {
-        return areKept(session, names) ? names.scope().render("shard/changes#agree_on_built") : "";
+        return areKept(session, names) ? names.template().render("shard/changes#agree_on_built") : "";
     }
 
     public static Set<FactKey> agreedKeys(Session session, Names names) {
         return areKept(session, names)
                 ? Set.copyOf(session.records(
-                        names.scope().fill("SELECT holder, kind, name FROM ${code}.agreed"), FactKey.class))
+                        names.template().fill("SELECT holder, kind, name FROM ${code}.agreed"), FactKey.class))
                 : Set.of();
     }
 
     /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
     public static void inherit(Session session, CodeSwap code) {
         if (session.hasRelation(code.oldCode() + ".agreed")) {
-            session.execute(withKinds(code.names().scope()).render("codegen/facts#inherit"));
+            session.execute(withKinds(code.names().template()).render("codegen/facts#inherit"));
         } else if (session.hasRelation(code.oldCode() + ".sealed")) {
-            session.execute(code.names().scope().render("codegen/facts#inherit_sealed"));
+            session.execute(code.names().template().render("codegen/facts#inherit_sealed"));
         }
     }
 
     /** The statements that make the functions, and take the present definitions as agreed. */
     String functions(Session session) {
-        Scope base = withKinds(blueprint.keys().names().scope())
+        SqlTemplate base = withKinds(blueprint.keys().names().template())
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
                 .with("guard", Sql.literal(TriggerGuard.AS_PRINTED))
-                .with("boundGuard", Sql.literal(new Trust(blueprint.keys().names()).boundGuardPattern()))
+                .with("boundGuard", Sql.literal(new TrustCode(blueprint.keys().names()).boundGuardPattern()))
                 .with(
                         "documents",
                         blueprint
                                 .keys()
                                 .names()
-                                .scope()
-                                .with("queryOfP", new Scope().render("codegen/reach#query_of_p"))
+                                .template()
+                                .with("queryOfP", new SqlTemplate().render("codegen/reach#query_of_p"))
                                 .render("codegen/reach#documents"));
         boolean whole = WholeDatabase.isHeldBy(blueprint.old().layout());
-        Scope scope = base.with("matters", matters(base))
+        SqlTemplate template = base.with("matters", matters(base))
                 .with(
                         "standingAlone",
                         WholeDatabase.objectsQuery(blueprint.old().layout()))
@@ -98,40 +98,42 @@ public record Facts(Blueprint blueprint) {
                 .with("digest", base.render("codegen/facts#digest"))
                 .with("catalogRows", catalogRows(base));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
-            scope = scope.with(part, base.render("codegen/fact_kinds#" + part));
+            template = template.with(part, base.render("codegen/fact_kinds#" + part));
         }
         return String.join(
                 "\n",
                 base.render("codegen/clock_words#functions"),
                 reach(session, base),
                 // A table that joins a group is a change too.
-                scope.with(
+                template.with(
                                 "tables",
-                                blueprint.isOfAGroup() ? scope.fill("${code}.group_tables()") : scope.get("tables"))
+                                blueprint.isOfAGroup()
+                                        ? template.fill("${code}.group_tables()")
+                                        : template.get("tables"))
                         .render("codegen/facts#functions"),
-                scope.with("ruledTables", ruledTables()).render("shard/changes#views"),
-                scope.with("columns", columns()).render("codegen/facts#seal"));
+                template.with("ruledTables", ruledTables()).render("shard/changes#views"),
+                template.with("columns", columns()).render("codegen/facts#seal"));
     }
 
     /** Over the variables of {@code catalog_mark}. */
-    private static String catalogRows(Scope scope) {
-        return scope.with("top", "_top")
+    private static String catalogRows(SqlTemplate template) {
+        return template.with("top", "_top")
                 .with("objects", "_objects")
                 .with("tables", "_tables")
                 .with("withColumns", "_with_columns")
                 .with("others", "_others")
                 .with("words", "_words")
-                .with("feeds", scope.fill("ARRAY[to_regnamespace(${feedName})::oid]"))
+                .with("feeds", template.fill("ARRAY[to_regnamespace(${feedName})::oid]"))
                 .with("rolesMatter", "(SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)")
                 .render("jdbc/pulse#catalog_rows");
     }
 
-    private static Scope withKinds(Scope scope) {
-        return scope.with("ofAColumn", scope.render("codegen/facts#of_a_column"))
-                .with("rules", scope.render("codegen/facts#rules"));
+    private static SqlTemplate withKinds(SqlTemplate template) {
+        return template.with("ofAColumn", template.render("codegen/facts#of_a_column"))
+                .with("rules", template.render("codegen/facts#rules"));
     }
 
-    private String reach(Session session, Scope scope) {
+    private String reach(Session session, SqlTemplate template) {
         Layout next = blueprint.next();
         boolean mapsAnew =
                 next != null && !sqlOf(next).equals(sqlOf(blueprint.old().layout()));
@@ -143,8 +145,8 @@ public record Facts(Blueprint blueprint) {
                         .anyMatch(field -> field.name().equals(column.name())
                                 && !field.type().equals(column.type())))
                 .map(Table.Column::type));
-        return scope.with("ours", scope.render("codegen/reach#ours"))
-                .with("name", scope.render("codegen/reach#name"))
+        return template.with("ours", template.render("codegen/reach#ours"))
+                .with("name", template.render("codegen/reach#name"))
                 .with("searched", Sql.textArray(session.texts("SELECT unnest(current_schemas(true))")))
                 .with("recordSql", Sql.literal(sqlOf(blueprint.old().layout())))
                 .with(
@@ -167,17 +169,17 @@ public record Facts(Blueprint blueprint) {
     }
 
     /** The condition on which a changed definition stands in the way. */
-    private String matters(Scope scope) {
+    private String matters(SqlTemplate template) {
         Blueprint.Migration migration = blueprint.migration();
         Move move = blueprint.move();
         if (move != null) {
-            return scope.with("isOld", move.isOld()).render("codegen/facts#matters_in_a_move");
+            return template.with("isOld", move.isOld()).render("codegen/facts#matters_in_a_move");
         }
         if (migration == null) {
-            return scope.render("codegen/facts#matters_alone");
+            return template.render("codegen/facts#matters_alone");
         }
         List<Replacement> replacements = migration.expansion().replacements();
-        return scope.with("droppedTables", oldTables(table -> blueprint.isDropped(table) && !isReplaced(table)))
+        return template.with("droppedTables", oldTables(table -> blueprint.isDropped(table) && !isReplaced(table)))
                 .with("replacedTables", oldTables(this::isReplaced))
                 .with(
                         "narrowedTables",

@@ -3,12 +3,12 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Fills the old-only columns of a row that is inserted into a kept root as the new layout has it. */
@@ -22,15 +22,15 @@ public record FillCode(Blueprint blueprint) {
         if (filledColumns().isEmpty()) {
             return "";
         }
-        Scope scope = blueprint.scope();
-        String noneGiven = "(" + scope.render("codegen/written#gave_old_only") + ") IS NOT TRUE";
+        SqlTemplate template = blueprint.template();
+        String noneGiven = "(" + template.render("codegen/written#gave_old_only") + ") IS NOT TRUE";
         return TriggerCode.trigger(
-                scope.with("table", blueprint.old().root().name()),
+                template.with("table", blueprint.old().root().name()),
                 "switchback_fill",
                 "BEFORE INSERT",
                 TriggerCode.ROW,
                 "(" + leavesOut("NEW.") + " OR " + noneGiven + ") AND "
-                        + new Trust(blueprint.keys().names()).notStoring(),
+                        + new TrustCode(blueprint.keys().names()).notStoring(),
                 "fill()");
     }
 
@@ -56,23 +56,24 @@ public record FillCode(Blueprint blueprint) {
     }
 
     private String fill(Session session, LayoutCode layouts, Mapping next) {
-        Scope scope = blueprint.scope();
+        SqlTemplate template = blueprint.template();
         MappedTable root = blueprint.old().root();
         String schema = root.table().schema();
-        String query = new Probe(session, blueprint.keys().names(), "record", next.query()).unqualified(schema);
-        Pins pins = blueprint.pins();
+        String query =
+                new QueryDescriber(session, blueprint.keys().names(), "record", next.query()).unqualified(schema);
+        PinnedViews pins = blueprint.pins();
         String row = pins.rows(root, "(SELECT NEW.*)");
         List<MappedTable> read = next.tables().stream()
                 .filter(table -> table.table().schema().equals(schema))
                 .toList();
-        return scope.with(
+        return template.with(
                         "tables",
                         Sql.list(
                                 read,
                                 table -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s t)"
                                         .formatted(
                                                 Sql.identifier(table.table().shortName()),
-                                                Sql.columns("", Pins.namesOf(table)),
+                                                Sql.columns("", PinnedViews.namesOf(table)),
                                                 table.name().equals(root.name()) ? row : pins.table(table))))
                 .with("path", SearchPath.followedBy(session, schema))
                 .with("loadOne", layouts.loadOneShown(query))
@@ -83,7 +84,7 @@ public record FillCode(Blueprint blueprint) {
                         "assignments",
                         Sql.lines(
                                 filledColumns(),
-                                column -> scope.with("column", column.quoted())
+                                column -> template.with("column", column.quoted())
                                         .with("columnName", Sql.literal(column.name()))
                                         .with("place", root.table().columns().indexOf(column) + 1)
                                         .with("row", row)

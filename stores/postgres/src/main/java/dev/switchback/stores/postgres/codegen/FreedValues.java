@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Fills in move_freed.sql. */
@@ -16,25 +16,25 @@ record FreedValues(Blueprint blueprint) {
         return move == null || move.isOld() ? List.of() : blueprint.tables();
     }
 
-    String functions(Scope scope) {
+    String functions(SqlTemplate template) {
         return tables().isEmpty()
                 ? ""
-                : scope.with("hasEntry", scope.render(TEMPLATES + "has_entry"))
+                : template.with("hasEntry", template.render(TEMPLATES + "has_entry"))
                                 .with("swept", blueprint.keys().names().setting("swept"))
                                 .render(TEMPLATES + "functions")
-                        + "\n" + Sql.lines(tables(), table -> function(scope, table));
+                        + "\n" + Sql.lines(tables(), table -> function(template, table));
     }
 
     String condition() {
-        return blueprint.scope().render(TEMPLATES + "condition");
+        return blueprint.template().render(TEMPLATES + "condition");
     }
 
     String call(MappedTable table) {
         return "freeing_" + blueprint.numberOf(table) + "()";
     }
 
-    private String function(Scope scope, MappedTable table) {
-        return scope.with("function", call(table))
+    private String function(SqlTemplate template, MappedTable table) {
+        return template.with("function", call(table))
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("oldRow", blueprint.pins().rows(table, "(SELECT OLD.*)"))
                 .with("newRow", blueprint.pins().rows(table, "(SELECT NEW.*)"))

@@ -1,17 +1,17 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,9 +26,9 @@ public record Generator(Blueprint blueprint) {
         Names names = keys.names();
         SearchPath.guard(session);
         new SpentCode(names).drop(session);
-        StoredSchema.ofShard(names).upgrade(session, keys.scope());
+        StoredSchema.ofShard(names).upgrade(session, keys.template());
         if (blueprint.move() != null) {
-            StoredSchema.ofMove(names).upgrade(session, keys.scope());
+            StoredSchema.ofMove(names).upgrade(session, keys.template());
         }
         RecordCode records = RecordCode.of(blueprint);
         Asked asked = new Asked(
@@ -38,26 +38,27 @@ public record Generator(Blueprint blueprint) {
                 new Lags(session, blueprint.old(), blueprint).function());
         session.execute(
                 "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
-        new Neighbours(session, names).afterCreatingFunctions(blueprint.old().tableNames());
+        new DumpAndPublicationRights(session, names)
+                .afterCreatingFunctions(blueprint.old().tableNames());
         new LeastEpoch(blueprint).planActivation(session);
     }
 
     private String functions(RecordCode records, Asked asked) {
         Keys keys = blueprint.keys();
-        Scope scope = blueprint.scope();
+        SqlTemplate template = blueprint.template();
         Move move = blueprint.move();
         MoveCode moving = move == null ? null : new MoveCode(blueprint, move, records);
         boolean splitting = blueprint.migration() != null;
         List<String> parts = new ArrayList<>(List.of(
                 new Rewrites(blueprint).functions(),
-                Stamp.FRESH.statements(keys.names()),
+                CodeVersion.FRESH.statements(keys.names()),
                 asked.ownZone(),
                 records.form().types(),
                 blueprint.pins().views(),
                 records instanceof GroupCode group ? group.members() : "",
                 asked.facts(),
-                scope.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
-                moving == null ? scope.render("codegen/fences#in_one_database") : moving.fences(),
+                template.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
+                moving == null ? template.render("codegen/fences#in_one_database") : moving.fences(),
                 new GateCode(blueprint).functions(),
                 records.functions(),
                 records instanceof LayoutCode layouts ? new RoutedCode(blueprint, layouts).functions() : "",
@@ -67,17 +68,17 @@ public record Generator(Blueprint blueprint) {
             parts.add(new MirrorCode(blueprint, layouts).functions());
         }
         parts.addAll(List.of(
-                new Trust(keys.names()).functions(blueprint),
+                new TrustCode(keys.names()).functions(blueprint),
                 new TriggerCode(blueprint).functions(records),
                 asked.fill(),
                 asked.lags(),
-                new Arrivals(blueprint).functions(records),
+                new AttachedPartitions(blueprint).functions(records),
                 new Keyless(blueprint).functions(),
                 new MovedRows(blueprint).functions(),
                 Spellings.functions(blueprint),
-                new Bypasses(blueprint).table()));
+                new UntriggeredWrites(blueprint).table()));
         if (splitting) {
-            parts.add(new Bypasses(blueprint).functions());
+            parts.add(new UntriggeredWrites(blueprint).functions());
         }
         parts.add(new LeastEpoch(blueprint).functions());
         parts.add(new Respellings(blueprint, records.form()).function());
@@ -87,7 +88,7 @@ public record Generator(Blueprint blueprint) {
     private String unconfirmedWrites() {
         Keys keys = blueprint.keys();
         return blueprint
-                .scope()
+                .template()
                 .with("run", ConfirmedReads.RUN)
                 .with(
                         "versionsBetween",
@@ -99,7 +100,7 @@ public record Generator(Blueprint blueprint) {
         Keys keys = blueprint.keys();
         String order = "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size";
         return blueprint
-                .scope()
+                .template()
                 .with("versionsAfter", keys.between("t.*", keys.names().state() + ".versions", keys.parts(), order))
                 .render("codegen/upkeep#collect_tombstones");
     }
@@ -107,8 +108,8 @@ public record Generator(Blueprint blueprint) {
     /** Creates or replaces every trigger. The tables must be locked. */
     public String triggers() {
         TriggerCode ofTables = new TriggerCode(blueprint);
-        List<String> all = new ArrayList<>(
-                List.of(new Arrivals(blueprint).triggers(), new Keyless(blueprint).triggers(), ofTables.triggers()));
+        List<String> all = new ArrayList<>(List.of(
+                new AttachedPartitions(blueprint).triggers(), new Keyless(blueprint).triggers(), ofTables.triggers()));
         if (blueprint.isOfAGroup()) {
             all.add(new GroupCode(blueprint).onActivation());
         }
@@ -120,9 +121,9 @@ public record Generator(Blueprint blueprint) {
             String name = "0_switchback_action_" + action.number();
             all.add(ofTables.afterEachRow(action.parent(), name, "UPDATE OR DELETE", action.call()));
         }
-        return new Bypasses(blueprint)
+        return new UntriggeredWrites(blueprint)
                 .around(String.join("\n", all)
-                        + Partitions.of(blueprint.scope(), blueprint.tableNames())
+                        + Partitions.of(blueprint.template(), blueprint.tableNames())
                                 .cover());
     }
 }

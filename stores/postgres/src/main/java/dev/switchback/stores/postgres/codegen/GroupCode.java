@@ -8,8 +8,8 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,14 +45,14 @@ final class GroupCode implements RecordCode {
     private final Blueprint blueprint;
     private final Names names;
     private final RecordForm form;
-    private final Scope scope;
+    private final SqlTemplate template;
 
     GroupCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.names = blueprint.keys().names();
         this.form = RecordForm.of(blueprint);
-        Scope base = blueprint.scope();
-        this.scope =
+        SqlTemplate base = blueprint.template();
+        this.template =
                 StoreCode.storing(base).with("pinned", form.pinned(base)).with("statement", names.setting("statement"));
     }
 
@@ -60,7 +60,7 @@ final class GroupCode implements RecordCode {
     String members() {
         Map<String, Member> members = new TreeMap<>();
         blueprint.tables().forEach(table -> members.put(table.name(), describe(table)));
-        return scope.with("descriptions", Sql.literal(Json.text(members)))
+        return template.with("descriptions", Sql.literal(Json.text(members)))
                 .with("names", Sql.textArray(blueprint.tableNames()))
                 .with("query", new Group(blueprint.old().layout()).query())
                 .render(READS + "members");
@@ -117,29 +117,29 @@ final class GroupCode implements RecordCode {
     public String functions() {
         return String.join(
                 "\n",
-                scope.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"),
-                scope.with("recordDefinition", form.definition())
+                template.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"),
+                template.with("recordDefinition", form.definition())
                         .with("sameWhenNormalized", "false")
                         .render("codegen/records#functions"),
                 Sql.lines(
                         blueprint.move() == null ? List.of() : blueprint.tables(),
-                        table -> new Scope()
+                        table -> new SqlTemplate()
                                 .with("rowType", rowType(table))
                                 .with("definition", Sql.list(table.stored(), form::carried))
                                 .render("codegen/layout#row_type")),
-                scope.with("bytesOfKey", BYTES_OF_KEY).render(READS + "reading"),
-                scope.with("bytes", scope.render(READS + "bytes"))
-                        .with("sampledKeys", scope.fill("${code}.sampled_keys(_percent)"))
+                template.with("bytesOfKey", BYTES_OF_KEY).render(READS + "reading"),
+                template.with("bytes", template.render(READS + "bytes"))
+                        .with("sampledKeys", template.fill("${code}.sampled_keys(_percent)"))
                         .render("codegen/pass#cut_keys"));
     }
 
     /** The functions that the tables' triggers call. */
     String capturing() {
         boolean moving = blueprint.move() != null;
-        Scope filled = scope.with("batchSize", MirrorCode.BATCH_SIZE)
-                .with("forgiving", moving ? "" : scope.render(WRITES + "forgiving"))
-                .with("keysOfBoth", scope.render(WRITES + "keys_of_both"))
-                .with("unadmitted", scope.render("codegen/unfenced#unadmitted"));
+        SqlTemplate filled = template.with("batchSize", MirrorCode.BATCH_SIZE)
+                .with("forgiving", moving ? "" : template.render(WRITES + "forgiving"))
+                .with("keysOfBoth", template.render(WRITES + "keys_of_both"))
+                .with("unadmitted", template.render("codegen/unfenced#unadmitted"));
         return filled.render(WRITES + "capturing") + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"));
     }
@@ -150,12 +150,12 @@ final class GroupCode implements RecordCode {
         if (move == null) {
             return RowKey.dropIndexes(names);
         }
-        String begins = scope.render(WRITES + "begins_a_statement");
+        String begins = template.render(WRITES + "begins_a_statement");
         return Sql.lines(
                 move.isOld() ? List.of() : blueprint.tables(),
                 table -> Sql.lines(new RowKey(names, table).indexes(), index -> index.create("IF NOT EXISTS"))
                         + TriggerCode.trigger(
-                                scope.with("table", table.name()),
+                                template.with("table", table.name()),
                                 "switchback_statement",
                                 TriggerCode.ANY_WRITE,
                                 TriggerCode.STATEMENT,
@@ -165,7 +165,7 @@ final class GroupCode implements RecordCode {
 
     /** Statements that give the table's misfits the defaults of these columns. */
     String widenMisfits(MappedTable table, List<Column> added) {
-        return scope.with("table", Sql.literal(table.name()))
+        return template.with("table", Sql.literal(table.name()))
                 .with(
                         "defaults",
                         Sql.list(
@@ -177,7 +177,7 @@ final class GroupCode implements RecordCode {
 
     @Override
     public String storeExactly() {
-        return scope.render(WRITES + "storing");
+        return template.render(WRITES + "storing");
     }
 
     @Override
@@ -187,13 +187,13 @@ final class GroupCode implements RecordCode {
 
     @Override
     public String keyAfterSkip() {
-        return scope.with("fields", Sql.columns("", Table.names(Group.KEY)))
+        return template.with("fields", Sql.columns("", Table.names(Group.KEY)))
                 .fill("SELECT * FROM unnest(${code}.keys_between(_after, _upto, _skip + 1)) t(${fields}) OFFSET _skip");
     }
 
     @Override
     public String everyKey() {
-        return scope.fill("SELECT * FROM unnest(${code}.keys_between(_after, _upto, NULL))");
+        return template.fill("SELECT * FROM unnest(${code}.keys_between(_after, _upto, NULL))");
     }
 
     /** Its rows are its records. */
@@ -204,7 +204,7 @@ final class GroupCode implements RecordCode {
 
     @Override
     public String driftOfKeys() {
-        return scope.render(WRITES + "drift");
+        return template.render(WRITES + "drift");
     }
 
     @Override
@@ -214,11 +214,11 @@ final class GroupCode implements RecordCode {
 
     @Override
     public String inserts() {
-        return scope.render(WRITES + "inserts");
+        return template.render(WRITES + "inserts");
     }
 
     @Override
     public String everyRow() {
-        return scope.fill("k.k1, (SELECT t.rows FROM ${root} t)");
+        return template.fill("k.k1, (SELECT t.rows FROM ${root} t)");
     }
 }

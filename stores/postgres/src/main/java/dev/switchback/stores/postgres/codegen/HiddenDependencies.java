@@ -54,7 +54,7 @@ public record HiddenDependencies(Session session, Names names) {
 
     private List<String> inFunctions(String purpose) {
         return Facts.areKept(session, names)
-                ? session.texts(names.scope().render("shard/changes#hidden"), purpose)
+                ? session.texts(names.template().render("shard/changes#hidden"), purpose)
                 : List.of();
     }
 

@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,13 +51,13 @@ record KeyAction(int number, MappedTable parent, MatchResult key) {
         return "action_" + number + "()";
     }
 
-    String function(Scope base) {
-        Scope scope = base.with("child", key.group("child"))
+    String function(SqlTemplate base) {
+        SqlTemplate template = base.with("child", key.group("child"))
                 .with("columns", Sql.list(names("columns"), name -> "t." + name))
                 .with("oldValues", Sql.list(names("referenced"), name -> "OLD." + name))
                 .with("newValues", Sql.list(names("referenced"), name -> "NEW." + name));
         String onDelete = key.group("delete");
-        return scope.with("function", call())
+        return template.with("function", call())
                 .with("number", number)
                 .with("deepest", DEEPEST)
                 .with("holder", Sql.literal(key.group("child")))
@@ -65,13 +65,13 @@ record KeyAction(int number, MappedTable parent, MatchResult key) {
                 .with(
                         "onDelete",
                         "CASCADE".equals(onDelete)
-                                ? scope.render("move/move_actions#delete")
-                                : update(scope, onDelete, key.group("cleared") == null ? "columns" : "cleared"))
-                .with("onUpdate", update(scope, key.group("update"), "columns"))
+                                ? template.render("move/move_actions#delete")
+                                : update(template, onDelete, key.group("cleared") == null ? "columns" : "cleared"))
+                .with("onUpdate", update(template, key.group("update"), "columns"))
                 .render("move/move_actions#function");
     }
 
-    private String update(Scope scope, @Nullable String action, String group) {
+    private String update(SqlTemplate template, @Nullable String action, String group) {
         if (action == null) {
             return "NULL";
         }
@@ -83,7 +83,7 @@ record KeyAction(int number, MappedTable parent, MatchResult key) {
                         + (action.equals("CASCADE")
                                 ? "NEW." + names("referenced").get(i)
                                 : action.substring("SET ".length())));
-        return scope.with("assignments", assignments).render("move/move_actions#update");
+        return template.with("assignments", assignments).render("move/move_actions#update");
     }
 
     private List<String> names(String group) {

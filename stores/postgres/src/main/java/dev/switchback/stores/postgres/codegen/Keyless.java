@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,12 +31,12 @@ public record Keyless(Blueprint blueprint) {
     }
 
     String functions() {
-        Scope scope = blueprint.scope();
+        SqlTemplate template = blueprint.template();
         Move move = blueprint.move();
         String unlessOldServes = blueprint.migration() != null
-                ? scope.render(TEMPLATES + "in_a_split")
-                : move != null && move.isOld() ? scope.render(TEMPLATES + "in_an_old_store") : "";
-        return scope.with(
+                ? template.render(TEMPLATES + "in_a_split")
+                : move != null && move.isOld() ? template.render(TEMPLATES + "in_an_old_store") : "";
+        return template.with(
                         "leaving",
                         Sql.textArray(leaving().stream().map(MappedTable::name).toList()))
                 .with("neverNull", Table.NEVER_NULL)
@@ -51,7 +51,7 @@ public record Keyless(Blueprint blueprint) {
                                 .allMatch(part -> table.table().column(part).notNull()))
                         .toList(),
                 table -> blueprint
-                        .scope()
+                        .template()
                         .with("table", table.name())
                         .with("key", Sql.columns("NEW.", table.key()))
                         .render(TEMPLATES + "trigger"));

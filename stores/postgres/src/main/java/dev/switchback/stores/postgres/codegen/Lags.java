@@ -4,7 +4,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Phrase;
-import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -43,7 +43,7 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
         return lags.isEmpty()
                 ? ""
                 : blueprint
-                        .scope()
+                        .template()
                         .with(
                                 "lags",
                                 Sql.textArray(lags.stream().map(Json::text).toList()))
@@ -53,7 +53,7 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
 
     public static List<Lag> kept(Session session, Names names) {
         return session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".lags")
-                ? session.texts(names.scope().fill("SELECT unnest(${code}.lags())")).stream()
+                ? session.texts(names.template().fill("SELECT unnest(${code}.lags())")).stream()
                         .map(lag -> Json.read(lag, Lag.class))
                         .toList()
                 : List.of();
@@ -122,7 +122,9 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
         }
         return namedAnew().stream()
                 .flatMap(table ->
-                        Table.names(Probe.fieldsRead(session, blueprint.old().fields(), table.rows())).stream()
+                        Table.names(QueryDescriber.fieldsRead(
+                                        session, blueprint.old().fields(), table.rows()))
+                                .stream()
                                 .filter(shared::contains)
                                 .limit(1)
                                 .map(field -> lag(

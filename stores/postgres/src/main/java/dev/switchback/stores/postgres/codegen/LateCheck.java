@@ -4,8 +4,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,7 +31,7 @@ record LateCheck(int number, MappedTable table, LateRule rule) {
         return "late_check_" + number + "()";
     }
 
-    String function(Scope base) {
+    String function(SqlTemplate base) {
         return base.with("function", call())
                 .with("holder", Sql.literal(rule.table()))
                 .with("ruleName", "(parse_ident(" + Sql.literal(rule.name()) + "))[1]")

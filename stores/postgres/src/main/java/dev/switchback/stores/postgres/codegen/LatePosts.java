@@ -1,6 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
 /** Fills in late_posts.sql, for a move's outbox or an index's. */
 public final class LatePosts {
@@ -11,12 +11,12 @@ public final class LatePosts {
      *
      * @param versionRow the name under which {@code inSavepoint} finds a version row that has just been written
      */
-    public static Scope added(Scope scope, String schema, String outboxSchema, String versionRow) {
-        Scope own = new Scope()
+    public static SqlTemplate added(SqlTemplate template, String schema, String outboxSchema, String versionRow) {
+        SqlTemplate own = new SqlTemplate()
                 .with("schema", schema)
                 .with("outbox", outboxSchema + ".outbox")
                 .with("row", versionRow);
-        return scope.with("latePosts", own.render("codegen/late_posts#table"))
+        return template.with("latePosts", own.render("codegen/late_posts#table"))
                 .with("manySoFar", own.render("codegen/late_posts#many_so_far"))
                 .with("inSavepoint", own.render("codegen/late_posts#in_savepoint"));
     }

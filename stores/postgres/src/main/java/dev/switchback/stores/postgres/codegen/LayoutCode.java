@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,14 +19,14 @@ import java.util.stream.Stream;
 final class LayoutCode implements RecordCode {
     private final Blueprint blueprint;
     private final Keys keys;
-    private final Scope scope;
-    private final Pins pins;
+    private final SqlTemplate template;
+    private final PinnedViews pins;
     private final RecordForm form;
 
     LayoutCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.keys = blueprint.keys();
-        this.scope = blueprint.scope();
+        this.template = blueprint.template();
         this.pins = blueprint.pins();
         this.form = RecordForm.of(blueprint);
     }
@@ -42,28 +42,28 @@ final class LayoutCode implements RecordCode {
         MappedTable root = old.root();
         String rootKey = Sql.columns("t.", root.key());
         List<String> parts = new ArrayList<>();
-        parts.add(scope.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"));
-        parts.add(scope.with("recordDefinition", form.definition())
+        parts.add(template.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"));
+        parts.add(template.with("recordDefinition", form.definition())
                 .with("sameWhenNormalized", sameWhenNormalized())
                 .render("codegen/records#functions"));
-        parts.add(scope.with(
+        parts.add(template.with(
                         "rootKeysBetween",
                         keys.between(rootKey, pins.table(root), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
                 .render("codegen/records#of_roots"));
         blueprint
                 .tables()
-                .forEach(table -> parts.add(scope.with("rowType", rowType(table))
+                .forEach(table -> parts.add(template.with("rowType", rowType(table))
                         .with("definition", Sql.list(table.stored(), form::definition))
                         .render("codegen/layout#row_type")));
-        parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
+        parts.add(template.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("codegen/layout#types_hold"));
-        parts.add(scope.render("codegen/keys#functions"));
-        parts.add(scope.with("bytes", scope.render("codegen/records#bytes"))
-                .with("sampledKeys", scope.render("codegen/records#sampled_keys"))
+        parts.add(template.render("codegen/keys#functions"));
+        parts.add(template.with("bytes", template.render("codegen/records#bytes"))
+                .with("sampledKeys", template.render("codegen/records#sampled_keys"))
                 .render("codegen/pass#cut_keys"));
         parts.add(load("old", old));
-        parts.add(scope.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
-        Scope showing = loading(old).with("shown", form.shown(false));
+        parts.add(template.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
+        SqlTemplate showing = loading(old).with("shown", form.shown(false));
         parts.add(showing.with("eachShown", Sql.literal(showing.render("codegen/record_form#each_shown")))
                 .render("codegen/record_form#load_shown"));
         parts.add(new ClockWordsInRecords(blueprint, this).functions());
@@ -94,7 +94,7 @@ final class LayoutCode implements RecordCode {
     }
 
     private String loadOne(String query, String type) {
-        return scope.with("fields", fieldsOf("q."))
+        return template.with("fields", fieldsOf("q."))
                 .with("type", type)
                 .with("query", query)
                 .with("matches", keys.matches("q.", keys.slicing().keyColumns()))
@@ -126,7 +126,7 @@ final class LayoutCode implements RecordCode {
     }
 
     private String wanted(MappedTable table, String records, String andReadsNoClock) {
-        return scope.with("records", records)
+        return template.with("records", records)
                 .with("andReadsNoClock", andReadsNoClock)
                 .with("rows", form.holds(table) ? form.rows(table) : table.rows())
                 .with("fields", form.holds(table) ? "*" : form.shown(true))
@@ -220,7 +220,7 @@ final class LayoutCode implements RecordCode {
     private String drift(Function<MappedTable, String> held) {
         return Sql.lines(
                 blueprint.tables(),
-                table -> new Scope()
+                table -> new SqlTemplate()
                         .with("difference", exactDifference(table, held.apply(table)))
                         .render("codegen/mirror#drift_of_table"));
     }
@@ -253,7 +253,7 @@ final class LayoutCode implements RecordCode {
                                         .filter(Column::equalsExactly)
                                         .toList(),
                                 false) + " OR\n"
-                        + scope.with("wantedColumns", Sql.columns("w.", inexact))
+                        + template.with("wantedColumns", Sql.columns("w.", inexact))
                                 .with("heldColumns", Sql.columns("h.", inexact))
                                 .render("codegen/layout#bytes_differ");
         return differing(table, rowsOf(table, "_record"), held, orDiffers);
@@ -261,14 +261,14 @@ final class LayoutCode implements RecordCode {
 
     /** A bit string with a bit for each of these columns, which is set if the rows {@code w} and {@code h} differ there. */
     String differingColumns(MappedTable table, List<Column> columns, boolean exactly) {
-        return scope.with(
+        return template.with(
                         "differences",
                         Sql.list(columns, column -> differs(column, isHeldAsElements(table) && !exactly)))
                 .render("codegen/store#differing_columns");
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {
-        return scope.with("rowType", rowType(table))
+        return template.with("rowType", rowType(table))
                 .with("wantedColumns", Sql.columns("w.", table.storedNames()))
                 .with("heldColumns", Sql.columns("h.", table.storedNames()))
                 .with("wantedKey", keys.of("w.", table.key()))
@@ -278,7 +278,7 @@ final class LayoutCode implements RecordCode {
     }
 
     private String differing(MappedTable table, String wanted, String held, String orDiffers) {
-        return scope.with("columns", Sql.list(table.stored(), column -> form.selected("t.", column)))
+        return template.with("columns", Sql.list(table.stored(), column -> form.selected("t.", column)))
                 .with("identity", Sql.columns("", table.identity()))
                 .with("wanted", wanted)
                 .with("held", held)
@@ -303,7 +303,7 @@ final class LayoutCode implements RecordCode {
     }
 
     private String differs(Column column, boolean asElement) {
-        Scope named = new Scope().with("column", column.quoted());
+        SqlTemplate named = new SqlTemplate().with("column", column.quoted());
         if (column.equalsExactly()) {
             return named.render("codegen/layout#value_differs");
         }
@@ -331,14 +331,14 @@ final class LayoutCode implements RecordCode {
                 .render("codegen/layout#load");
     }
 
-    private Scope loading(Mapping mapping) {
+    private SqlTemplate loading(Mapping mapping) {
         // During a migration, no type can change.
-        return scope.with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
+        return template.with("typesHold", blueprint.next() == null ? template.fill("${code}.types_hold()") : "true")
                 .with("loadOne", loadOne(pins.records(mapping)));
     }
 
-    Scope scopeOf(MappedTable table) {
-        return scope.with("n", blueprint.numberOf(table))
+    SqlTemplate scopeOf(MappedTable table) {
+        return template.with("n", blueprint.numberOf(table))
                 .with("table", pins.table(table))
                 .with("tableName", Sql.literal(table.name()))
                 .with("rowType", rowType(table))
@@ -364,7 +364,7 @@ final class LayoutCode implements RecordCode {
     }
 
     private String normalized(String record, String rule) {
-        return scope.with("record", record)
+        return template.with("record", record)
                 .with("fields", form.shown(true))
                 .with("normalize", rule)
                 .render("codegen/layout#normalized");

@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,7 +19,7 @@ public record LeastEpoch(Blueprint blueprint) {
     /** A shard with an earlier release's functions has none. */
     public static long of(Session session, Names names) {
         return session.hasRelation(names.state() + ".least_epoch")
-                ? session.number(names.scope().render(TEMPLATES + "held"))
+                ? session.number(names.template().render(TEMPLATES + "held"))
                 : 0;
     }
 
@@ -30,26 +30,26 @@ public record LeastEpoch(Blueprint blueprint) {
     }
 
     /** A condition, on the views in that schema. */
-    private static String awaited(Scope scope, String code) {
-        return scope.with("views", code).render(TEMPLATES + "awaited");
+    private static String awaited(SqlTemplate template, String code) {
+        return template.with("views", code).render(TEMPLATES + "awaited");
     }
 
     String functions() {
         // No client is shown a group's versions.
         List<String> watched = blueprint.next() == null && !blueprint.isOfAGroup() ? blueprint.tableNames() : List.of();
-        Scope base = blueprint.scope();
-        Scope scope = base.with("watched", Sql.textArray(watched))
+        SqlTemplate base = blueprint.template();
+        SqlTemplate template = base.with("watched", Sql.textArray(watched))
                 .with("tables", Sql.textArray(blueprint.isOfAGroup() ? List.of() : blueprint.tableNames()))
                 .with("hasOneLayout", blueprint.next() == null)
                 .with("formsHome", base.render("codegen/forms#home"));
-        return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions") + "\n"
+        return template.render("codegen/forms#functions") + "\n" + template.render(TEMPLATES + "functions") + "\n"
                 + activation();
     }
 
     /** An expression. */
     String shown() {
         return blueprint
-                .scope()
+                .template()
                 .with("firstEpoch", blueprint.old().layout().firstEpoch())
                 .with("scans", blueprint.pins().scans(blueprint.old().tables()))
                 .render(TEMPLATES + "shown");
@@ -57,7 +57,7 @@ public record LeastEpoch(Blueprint blueprint) {
 
     /** For the step that puts the functions in place. */
     String onActivation() {
-        return blueprint.keys().names().scope().fill("SELECT ${code}.take_effect();");
+        return blueprint.keys().names().template().fill("SELECT ${code}.take_effect();");
     }
 
     /** Has the session plan those statements before any writer waits for them. A rehearsal never runs them. */
@@ -70,17 +70,17 @@ public record LeastEpoch(Blueprint blueprint) {
     private String activation() {
         Layout next = blueprint.next();
         Move move = blueprint.move();
-        Scope scope = blueprint
-                .scope()
+        SqlTemplate template = blueprint
+                .template()
                 .with("fieldNames", Sql.textArray(Table.names(fields())))
                 .with(
                         "fieldTypes",
                         Sql.textArray(
                                 fields().stream().map(Table.Column::baseType).toList()));
         return next == null
-                ? scope.render(TEMPLATES + "with_one_layout")
-                : scope.with("layout", next.id())
-                        .with("awaited", awaited(scope, scope.get("oldCode")))
+                ? template.render(TEMPLATES + "with_one_layout")
+                : template.with("layout", next.id())
+                        .with("awaited", awaited(template, template.get("oldCode")))
                         .with("splitting", move == null)
                         .with("designed", move == null ? 0 : move.leastEpoch())
                         .render(TEMPLATES + "with_two_layouts");

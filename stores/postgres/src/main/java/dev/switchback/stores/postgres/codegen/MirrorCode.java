@@ -5,8 +5,8 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,12 +30,12 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                 .orElse("")),
                 backfill(),
                 verification(),
-                blueprint.scope().render("codegen/shadow_read#functions"));
+                blueprint.template().render("codegen/shadow_read#functions"));
     }
 
     private String mirroring() {
-        Scope scope = blueprint.scope();
-        Scope checks = scope.with("batchSize", BATCH_SIZE)
+        SqlTemplate template = blueprint.template();
+        SqlTemplate checks = template.with("batchSize", BATCH_SIZE)
                 .with("oldTables", MappedTable.asOids(blueprint.old().tables()))
                 .with("batchesOfOld", batches(blueprint, blueprint.old(), "unnest(_keys)"))
                 .with(
@@ -49,7 +49,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         "orphanChecks",
                         Sql.lines(
                                 oldChildren(),
-                                child -> scope.with("table", blueprint.pins().table(child))
+                                child -> template.with("table", blueprint.pins().table(child))
                                         .with("tableName", Sql.literal(child.name()))
                                         .with("matches", blueprint.keys().matches("t.", child.key()))
                                         .render("codegen/mirror#orphan_check")))
@@ -57,7 +57,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         "blurChecks",
                         Sql.lines(
                                         withBlurrableColumns(),
-                                        child -> scope.with("rows", layouts.heldForKeys(child))
+                                        child -> template.with("rows", layouts.heldForKeys(child))
                                                 .with("holdsBlurred", holdsBlurred(child))
                                                 .with("tableName", Sql.literal(child.name()))
                                                 .render("codegen/mirror#blur_check"))
@@ -65,7 +65,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         return checks.render("codegen/mirror#functions") + "\n" + formsForOne(checks);
     }
 
-    private String formsForOne(Scope checks) {
+    private String formsForOne(SqlTemplate checks) {
         Mapping next = Objects.requireNonNull(blueprint.migration()).next();
         List<MappedTable> added = blueprint.newTables();
         // Only a record that is gone can leave orphans.
@@ -96,7 +96,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     /** A query for arrays of the keys in that table or function, each of a bounded size. */
     static String batches(Blueprint blueprint, Mapping written, String keys) {
         return blueprint
-                .scope()
+                .template()
                 .with("keys", keys)
                 .with("batchSize", BATCH_SIZE)
                 .with("table", blueprint.pins().table(written.root()))
@@ -104,9 +104,9 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .render("codegen/mirror#batches");
     }
 
-    private Scope passes() {
-        return PassCode.ofSplit(blueprint.scope())
-                .withStatements(blueprint.scope().fill("layout = ${mirror}"));
+    private SqlTemplate passes() {
+        return PassCode.ofSplit(blueprint.template())
+                .withStatements(blueprint.template().fill("layout = ${mirror}"));
     }
 
     private String backfill() {
@@ -145,7 +145,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                                 holdsBlurred(child))))
                 .with("everyKey", Sql.join("\nUNION ", all, this::keysInRange))
                 .with("everyRow", layouts.everyRow())
-                .with("endLastRange", PassCode.ofSplit(blueprint.scope()).endLastRange())
+                .with("endLastRange", PassCode.ofSplit(blueprint.template()).endLastRange())
                 .with("misfitsBetween", keys.between("t.*", state + ".misfits", keys.parts(), ""))
                 .with("differencesBetween", keys.between("t.ctid", state + ".differences", keys.parts(), ""))
                 .render("codegen/verify#functions");
@@ -154,7 +154,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     private String drift(Function<MappedTable, String> held) {
         return Sql.lines(
                 blueprint.newTables(),
-                table -> new Scope()
+                table -> new SqlTemplate()
                         .with("difference", layouts.difference(table, held.apply(table)))
                         .render("codegen/mirror#drift_of_table"));
     }
@@ -183,7 +183,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     private String unshownChecks() {
         return Sql.lines(
                 mappedOldTables(),
-                table -> new Scope()
+                table -> new SqlTemplate()
                         .with("difference", unshownRows(table))
                         .with("tableName", Sql.literal(table.name()))
                         .render("codegen/mirror#unshown_check"));
@@ -219,7 +219,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         }
         if (blueprint.isDropped(child) && !blueprint.keys().haveOneSpelling()) {
             conditions.add(blueprint
-                    .scope()
+                    .template()
                     .with("key", blueprint.keys().of("t.", child.key()))
                     .render("codegen/keys#spelled_otherwise"));
         }
@@ -237,7 +237,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                     default ->
                         column.equalsExactly() || column.baseType().equals("numeric")
                                 ? null
-                                : new Scope()
+                                : new SqlTemplate()
                                         .with("value", value)
                                         .with("isArray", column.baseType().endsWith("[]"))
                                         .with("type", column.baseType())

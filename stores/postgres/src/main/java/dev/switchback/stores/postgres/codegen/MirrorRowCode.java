@@ -26,10 +26,10 @@ record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, M
 
     /** Under another identity, a changed row could be taken for one of its neighbours. */
     private boolean isRowForRow() {
-        List<String> columns = Pins.namesOf(old);
+        List<String> columns = PinnedViews.namesOf(old);
         return Set.copyOf(old.identity()).equals(Set.copyOf(next.identity()))
                 && columns.containsAll(next.storedNames())
-                && Pins.namesOf(next).containsAll(columns)
+                && PinnedViews.namesOf(next).containsAll(columns)
                 && !assigned().isEmpty();
     }
 
@@ -61,7 +61,7 @@ record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, M
                                         + layouts.form().typeOf(column)))
                 .with("wantedColumns", Sql.columns("r.", Table.names(assigned())))
                 .with("convertedBack", converted("t.", old.table().columns()))
-                .with("oldColumns", Sql.columns("o.", Pins.namesOf(old)))
+                .with("oldColumns", Sql.columns("o.", PinnedViews.namesOf(old)))
                 .render("codegen/mirror_row#function");
     }
 

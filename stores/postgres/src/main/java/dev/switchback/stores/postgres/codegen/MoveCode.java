@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Errors;
@@ -11,8 +11,8 @@ import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Locale;
 
@@ -46,7 +46,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     private static final int STEP_BYTES = 8 << 20;
 
     /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
-    static Scope scope(Scope base, Keys keys, Move move) {
+    static SqlTemplate template(SqlTemplate base, Keys keys, Move move) {
         String placement = "k.k" + (keys.slicing().column() + 1);
         List<String> sequences = move.transplant().sequenceNames();
         return CommitCode.addTo(withFloor(base, keys.names()), keys.names())
@@ -66,26 +66,27 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("told", keys.names().setting("told"))
                 .with("reached", Sql.literal(OtherMoves.SETTING))
                 .with("acting", keys.names().setting("acting"))
-                .with("storingEntry", new Trust(keys.names()).storingEntry())
+                .with("storingEntry", new TrustCode(keys.names()).storingEntry())
                 .with("queued", keys.names().setting("queued"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
-                .with("landing", new Trust(keys.names()).landing());
+                .with("landing", new TrustCode(keys.names()).landing());
     }
 
     /** Adds {@code floor}, which every write's counter is above. */
-    public static Scope withFloor(Scope base, Names names) {
-        Scope named = base.with("floorName", Sql.literal(names.move() + ".floor"));
+    public static SqlTemplate withFloor(SqlTemplate base, Names names) {
+        SqlTemplate named = base.with("floorName", Sql.literal(names.move() + ".floor"));
         return named.with("floor", named.render("move/move_tombstones#floor"));
     }
 
     /** The tables must be locked. */
     static String onActivation(Names names) {
-        return names.scope()
+        return names.template()
                 .with(
                         "dropUnused",
-                        Shelf.ifAllowed(names.scope().fill("DROP TABLE IF EXISTS ${move}.undone, ${move}.refused;")))
+                        DeferredDrops.ifAllowed(
+                                names.template().fill("DROP TABLE IF EXISTS ${move}.undone, ${move}.refused;")))
                 .render("move/move_outbox#on_activation");
     }
 
@@ -93,15 +94,15 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         Keys keys = blueprint.keys();
         int column = keys.slicing().column();
         return blueprint
-                        .scope()
+                        .template()
                         .with(
                                 "placementAsKey",
                                 "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
                         .render("move/move_fences#functions")
                 + "\n"
                 + blueprint
-                        .scope()
-                        .with("advance", new Scope().render("model/skips#advance"))
+                        .template()
+                        .with("advance", new SqlTemplate().render("model/skips#advance"))
                         .render("move/move_sequences#functions");
     }
 
@@ -111,19 +112,21 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 records.storeExactly(),
                 outbox(),
                 records instanceof LayoutCode layouts ? ownParcels(layouts) : "",
-                scope().render("move/move_actions#queue"),
-                Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
-                Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
+                template().render("move/move_actions#queue"),
+                Sql.lines(KeyAction.of(blueprint), action -> action.function(template())),
+                Sql.lines(LateCheck.of(blueprint), check -> check.function(template())),
                 ranges(),
-                scope().with("triggersAtTheEnd", scope().render("shard/changes#at_the_end"))
+                template()
+                        .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
                         .render("move/move_copies#functions"),
-                scope().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
+                template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 
     private String outbox() {
         // The subquery has the names looked up once for a statement, and not for each of its rows.
-        Scope scope = scope().with("tables", "(SELECT " + MappedTable.asOids(blueprint.tables()) + ")::regclass[]")
+        SqlTemplate template = template()
+                .with("tables", "(SELECT " + MappedTable.asOids(blueprint.tables()) + ")::regclass[]")
                 .with(
                         "systemClasses",
                         Sql.textArray(Errors.SYSTEM_CLASSES.stream().sorted().toList()))
@@ -140,28 +143,28 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
                 .with("driftOfKeys", records.driftOfKeys());
-        return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
-                        .with("entries", scope.render("move/move_outbox#entries"))
+        return LatePosts.added(template, template.get("code"), template.get("move"), "v")
+                        .with("entries", template.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
-                + "\n" + new AddedCode(blueprint).functions(scope)
-                + "\n" + scope.render("move/move_effects#functions")
-                + "\n" + scope.render("move/move_deposits#functions")
+                + "\n" + new AddedCode(blueprint).functions(template)
+                + "\n" + template.render("move/move_effects#functions")
+                + "\n" + template.render("move/move_deposits#functions")
                 + "\n"
-                + scope.with("writersOfK", scope.render("move/move_units#writers"))
+                + template.with("writersOfK", template.render("move/move_units#writers"))
                         .render("move/move_units#functions")
-                + "\n" + scope.render("move/move_steps#functions")
-                + "\n" + scope.render("move/move_landing#functions")
-                + "\n" + scope.render("move/move_held_back#functions")
-                + "\n" + CommitCode.functions(scope)
-                + "\n" + scope.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
+                + "\n" + template.render("move/move_steps#functions")
+                + "\n" + template.render("move/move_landing#functions")
+                + "\n" + template.render("move/move_held_back#functions")
+                + "\n" + CommitCode.functions(template)
+                + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
     }
 
     private String ownParcels(LayoutCode layouts) {
-        Scope scope = scope();
+        SqlTemplate template = template();
         boolean exact = layouts.form().exact();
         return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
-                        .withUpdate(scope)
+                        .withUpdate(template)
                         .with("tablesOfKeys", layouts.tablesOfKeys())
                         .with("pinSession", new SessionPins(blueprint).ensure())
                         .with("hasAddedColumns", new AddedCode(blueprint).hasAddedColumns())
@@ -177,8 +180,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         List<String> keyFields = keys.slicing().keyColumns();
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
-        PassCode pass = PassCode.ofLink(scope(), "_link");
-        Scope scope = pass.withStatements("true")
+        PassCode pass = PassCode.ofLink(template(), "_link");
+        SqlTemplate template = pass.withStatements("true")
                 .with("rootKeyAfterSkip", records.keyAfterSkip())
                 .with("versionKeyAfterSkip", keys.afterSkip(names.state() + ".versions", keys.parts()))
                 .with("recordsBetween", records.recordsBetween(record, inLink(keyFields)))
@@ -198,15 +201,16 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         keys.between("t.ctid", names.move() + ".differences", keys.parts(), IN_LINK))
                 .with("misfitsBetween", keys.between("t.*", names.move() + ".misfits", keys.parts(), IN_LINK))
                 .with("endLastRange", pass.endLastRange());
-        String unread = scope.with(
+        String unread = template.with(
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move/move_unread#functions");
-        return unread + "\n" + scope.render("move/move_ranges#functions") + "\n"
-                + scope.render("move/move_tombstones#functions")
-                + "\n" + scope.render("move/move_journal#functions")
-                + "\n" + scope.render("move/move_last_writes#functions") + "\n" + scope.render("codegen/unfenced#table")
+        return unread + "\n" + template.render("move/move_ranges#functions") + "\n"
+                + template.render("move/move_tombstones#functions")
+                + "\n" + template.render("move/move_journal#functions")
+                + "\n" + template.render("move/move_last_writes#functions") + "\n"
+                + template.render("codegen/unfenced#table")
                 + "\n"
-                + scope.with("keyWidth", keys.parts().size()).render("codegen/unfenced#in_a_move");
+                + template.with("keyWidth", keys.parts().size()).render("codegen/unfenced#in_a_move");
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */
@@ -215,10 +219,10 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 || (blueprint.old().adopted() && blueprint.tables().size() == 1);
     }
 
-    private Scope scope() {
+    private SqlTemplate template() {
         return blueprint
-                .scope()
-                .with("pinned", records.form().pinned(blueprint.scope()))
+                .template()
+                .with("pinned", records.form().pinned(blueprint.template()))
                 .with("isExact", records.form().exact())
                 .with("rowsAreRecords", rowsAreRecords(blueprint));
     }

@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Fills in one_record.sql. */
@@ -16,13 +16,13 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
     private static final String TEMPLATES = "codegen/one_record#";
 
     /** {@code shared} has what {@link RoutedCode} gives to both forms. */
-    String functions(Scope shared) {
+    String functions(SqlTemplate shared) {
         Keys keys = blueprint.keys();
         boolean moving = blueprint.move() != null;
         boolean splitting = blueprint.migration() != null;
         SessionPins pins = new SessionPins(blueprint);
-        Scope request = new PendingCode(blueprint).aroundRequest(shared, "ARRAY[k]", "ARRAY[_given]");
-        Scope scope = RoutedCode.deciding(request, "_", "_", "_epoch", "_epoch", "_fence")
+        SqlTemplate request = new PendingCode(blueprint).aroundRequest(shared, "ARRAY[k]", "ARRAY[_given]");
+        SqlTemplate template = RoutedCode.deciding(request, "_", "_", "_epoch", "_epoch", "_fence")
                 .with("pinSession", pins.ensure())
                 .with("pinTheRest", pins.ensureTheRest())
                 .with("pinAgain", pins.ensureAgain())
@@ -37,10 +37,11 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("fireDeferred", shared.render(TEMPLATES + "fire_deferred"))
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
-        return pins.functions() + "\n" + scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over")
+        return pins.functions() + "\n"
+                + template.with("shown", form.shown(false)).render("index/feed_writes#hand_over")
                 + "\n"
-                + withShortCuts(scope)
-                        .with("handOver", handOver(scope))
+                + withShortCuts(template)
+                        .with("handOver", handOver(template))
                         .with(
                                 "keyOfParts",
                                 Sql.each(
@@ -48,29 +49,30 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                         keys.columns().size(),
                                         i -> "_parts[" + (i + 1) + "]::"
                                                 + Keys.typeOf(keys.columns().get(i))))
-                        .with("respell", keys.haveOneSpelling() ? "" : scope.fill("k := ${storedKeyOfK};"))
-                        .with("requireRoom", scope.render(TEMPLATES + "require_room"))
-                        .with("fenceOfK", scope.render(moving ? "move/move_own#fence" : TEMPLATES + "fence"))
-                        .with("beforeWrite", moving ? scope.render(TEMPLATES + "before_write_in_move") : "")
+                        .with("respell", keys.haveOneSpelling() ? "" : template.fill("k := ${storedKeyOfK};"))
+                        .with("requireRoom", template.render(TEMPLATES + "require_room"))
+                        .with("fenceOfK", template.render(moving ? "move/move_own#fence" : TEMPLATES + "fence"))
+                        .with("beforeWrite", moving ? template.render(TEMPLATES + "before_write_in_move") : "")
                         .with(
                                 "afterWrite",
                                 moving
-                                        ? scope.with("rowsAreRecords", MoveCode.rowsAreRecords(blueprint))
+                                        ? template.with("rowsAreRecords", MoveCode.rowsAreRecords(blueprint))
                                                 .render("move/move_own#after_write")
-                                        : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
-                        .with("vetBefore", splitting ? scope.render(TEMPLATES + "vet_before") : "")
-                        .with("lookAgain", splitting ? lookAgain(scope) : "")
-                        .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
+                                        : splitting ? template.render(TEMPLATES + "after_write_in_split") : "")
+                        .with("vetBefore", splitting ? template.render(TEMPLATES + "vet_before") : "")
+                        .with("lookAgain", splitting ? lookAgain(template) : "")
+                        .with("isUnsettled", moving ? template.render(TEMPLATES + "is_unsettled_in_move") : "false")
                         .with(
                                 "loadAuthority",
                                 splitting
-                                        ? scope.with("authority", "f.authority").render("codegen/routed#load_authority")
-                                        : scope.get("loadOld"))
+                                        ? template.with("authority", "f.authority")
+                                                .render("codegen/routed#load_authority")
+                                        : template.get("loadOld"))
                         .render(TEMPLATES + "functions");
     }
 
-    private String lookAgain(Scope scope) {
-        Scope asking = scope.with("isPlain", new Effects(blueprint).isPlain());
+    private String lookAgain(SqlTemplate template) {
+        SqlTemplate asking = template.with("isPlain", new Effects(blueprint).isPlain());
         return asking.with("afterMirror", asking.render(TEMPLATES + "after_mirror"))
                 .render(TEMPLATES + "look_again");
     }
@@ -79,7 +81,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
      * A key with several spellings may have several documents to change, and a moving dataset has no index. Only a courier's own read
      * notices a partition that no look has seen.
      */
-    private String handOver(Scope scope) {
+    private String handOver(SqlTemplate template) {
         if (blueprint.move() != null
                 || !blueprint.keys().haveOneSpelling()
                 || blueprint.old().tables().stream()
@@ -87,13 +89,13 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
             return "";
         }
         // A mirror may write a row that both layouts share, which the user's triggers may then change.
-        String stored = blueprint.migration() == null ? "_after" : scope.fill("(${code}.load_old(ARRAY[k]))[1]");
-        return scope.with("stored", stored).render("index/feed_writes#after_write");
+        String stored = blueprint.migration() == null ? "_after" : template.fill("(${code}.load_old(ARRAY[k]))[1]");
+        return template.with("stored", stored).render("index/feed_writes#after_write");
     }
 
     /** Adds the statements by which a write that touches only the root row does without comparing and reading back. */
-    private Scope withShortCuts(Scope scope) {
-        Scope none = scope.with("isOneRow", isOneRow())
+    private SqlTemplate withShortCuts(SqlTemplate template) {
+        SqlTemplate none = template.with("isOneRow", isOneRow())
                 .with("writesOneRow", "false")
                 .with("lockAndLoadRow", "")
                 .with("updateRow", "")
@@ -101,7 +103,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         if (!rootIsItsFields()) {
             return none;
         }
-        Scope row = ofRoot(none);
+        SqlTemplate row = ofRoot(none);
         if (isOneRow()) {
             return row.with("writesOneRow", row.get("isQuiet"))
                     .with("lockAndLoadRow", row.render(TEMPLATES + "lock_and_load_row"))
@@ -119,17 +121,17 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
     }
 
     /** Adds {@code isQuiet}, and {@code update}, which stores {@code _given} where that holds. */
-    Scope withUpdate(Scope scope) {
-        return isOneRow() ? ofRoot(scope) : scope.with("isQuiet", "false").with("update", "");
+    SqlTemplate withUpdate(SqlTemplate template) {
+        return isOneRow() ? ofRoot(template) : template.with("isQuiet", "false").with("update", "");
     }
 
-    private Scope ofRoot(Scope scope) {
+    private SqlTemplate ofRoot(SqlTemplate template) {
         MappedTable root = blueprint.old().root();
         List<String> assigned = Table.names(assigned());
         List<String> fields = Table.names(fieldsOfRoot());
-        Scope named = scope.with("typesHold", typesHold(scope))
-                .with("beginStoring", scope.render(TEMPLATES + "begin_storing"))
-                .with("endStoring", scope.render(TEMPLATES + "end_storing"))
+        SqlTemplate named = template.with("typesHold", typesHold(template))
+                .with("beginStoring", template.render(TEMPLATES + "begin_storing"))
+                .with("endStoring", template.render(TEMPLATES + "end_storing"))
                 .with("assignments", Assignments.of(form, assigned(), "_given."))
                 .with("held", Sql.columns("t.", assigned))
                 .with("wanted", Sql.columns("_given.", assigned))
@@ -137,13 +139,13 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("values", Sql.columns("_given.", root.storedNames()))
                 .with("fields", Sql.columns("t.", fields))
                 .with("targets", Sql.columns("_after.", fields));
-        Scope row = named.with("returned", named.render(TEMPLATES + "returned"));
+        SqlTemplate row = named.with("returned", named.render(TEMPLATES + "returned"));
         return row.with("isQuiet", row.render(TEMPLATES + "is_quiet")).with("update", row.render(TEMPLATES + "update"));
     }
 
     /** During a migration, no type can change. */
-    private String typesHold(Scope scope) {
-        return blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true";
+    private String typesHold(SqlTemplate template) {
+        return blueprint.next() == null ? template.fill("${code}.types_hold()") : "true";
     }
 
     private List<Column> assigned() {

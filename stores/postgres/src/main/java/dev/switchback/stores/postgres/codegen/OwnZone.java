@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.DefaultSettings;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -47,7 +47,7 @@ public record OwnZone(
     private record Login(String zone, String run, long configuredMicros, boolean answered, long atNanos) {}
 
     public static String query(Names names) {
-        return names.scope()
+        return names.template()
                 .with("stateName", Sql.literal(names.state()))
                 .with("givenToRole", DefaultSettings.givenToRole("TimeZone"))
                 .render("codegen/own_zone#facts");
@@ -58,17 +58,17 @@ public record OwnZone(
         OwnZone found = read(session, names);
         String zone = found.guessed();
         return (found.isKept ? "" : function(names, found.isAllUtc(zone) ? null : zone)) + "\n"
-                + switching(names.scope())
+                + switching(names.template())
                         .with(
                                 "givenToRole",
-                                new Scope().with("setting", "_name").render("model/conversions#given_to_role"))
+                                new SqlTemplate().with("setting", "_name").render("model/conversions#given_to_role"))
                         .render("codegen/own_zone#functions");
     }
 
     /** Adds {@code asTheUser} and {@code asPinned}, the expressions that change to the user's settings and back. */
-    static Scope switching(Scope scope) {
-        return scope.with("asTheUser", scope.render("codegen/own_zone#as_the_user"))
-                .with("asPinned", scope.render("codegen/own_zone#as_pinned"));
+    static SqlTemplate switching(SqlTemplate template) {
+        return template.with("asTheUser", template.render("codegen/own_zone#as_the_user"))
+                .with("asPinned", template.render("codegen/own_zone#as_pinned"));
     }
 
     /** A column's default, as an expression that is evaluated in this zone. */
@@ -76,7 +76,7 @@ public record OwnZone(
         String typed = "(" + expression + ")::" + type;
         return READS_NO_ZONE.matcher(expression).matches()
                 ? typed
-                : switching(names.scope()).with("expression", typed).render("codegen/own_zone#evaluated");
+                : switching(names.template()).with("expression", typed).render("codegen/own_zone#evaluated");
     }
 
     /** Runs statements of a transaction in this zone, which the user's checks may read. */
@@ -96,9 +96,9 @@ public record OwnZone(
         if (zone.equals(held) || isAllUtc(zone)) {
             return;
         }
-        Scope scope = names.scope().with("function", function(names, zone));
+        SqlTemplate template = names.template().with("function", function(names, zone));
         try {
-            session.execute("DO " + Sql.literal(scope.render("codegen/own_zone#replace")));
+            session.execute("DO " + Sql.literal(template.render("codegen/own_zone#replace")));
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
@@ -144,7 +144,7 @@ public record OwnZone(
     }
 
     private static String function(Names names, @Nullable String zone) {
-        return names.scope()
+        return names.template()
                 .with("body", Sql.literal("SELECT " + (zone == null ? "NULL" : Sql.literal(zone)) + "::text"))
                 .render("codegen/own_zone#function");
     }

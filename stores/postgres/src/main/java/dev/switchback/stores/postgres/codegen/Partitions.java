@@ -5,67 +5,67 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Fills in partitions.sql, which keeps our triggers on every partition of a dataset's tables. */
 public final class Partitions {
-    private final Scope scope;
+    private final SqlTemplate template;
 
-    private Partitions(Scope names, String tables) {
-        Scope base = names.with("tables", tables).with("codeName", Sql.literal(names.get("code")));
-        Scope members = base.with("members", base.render("codegen/partitions#members"));
-        Scope rolls = members.with("rolls", members.render("codegen/partitions#rolls"));
-        this.scope = rolls.with("repairs", rolls.render("codegen/partitions#repairs"));
+    private Partitions(SqlTemplate names, String tables) {
+        SqlTemplate base = names.with("tables", tables).with("codeName", Sql.literal(names.get("code")));
+        SqlTemplate members = base.with("members", base.render("codegen/partitions#members"));
+        SqlTemplate rolls = members.with("rolls", members.render("codegen/partitions#rolls"));
+        this.template = rolls.with("repairs", rolls.render("codegen/partitions#repairs"));
     }
 
     /** The query of a table's partitions, as they are and as they were when last covered. */
-    static String rollOf(Scope names, String regclass) {
-        return new Partitions(names, "ARRAY[" + regclass + "::text]").scope.get("rolls");
+    static String rollOf(SqlTemplate names, String regclass) {
+        return new Partitions(names, "ARRAY[" + regclass + "::text]").template.get("rolls");
     }
 
     /** Of the tables that the shard's state lists when the SQL runs. */
-    public static Partitions installed(Scope names) {
+    public static Partitions installed(SqlTemplate names) {
         return new Partitions(names, names.fill("(SELECT tables FROM ${state}.state)"));
     }
 
-    static Partitions of(Scope names, List<String> tables) {
+    static Partitions of(SqlTemplate names, List<String> tables) {
         return new Partitions(names, Sql.textArray(tables));
     }
 
     /** Statements to follow any that change our triggers on the tables. */
     public String cover() {
-        return "\n" + scope.render("codegen/partitions#void_indexes") + "\n" + scope.render("codegen/partitions#cover")
-                + "\n";
+        return "\n" + template.render("codegen/partitions#void_indexes") + "\n"
+                + template.render("codegen/partitions#cover") + "\n";
     }
 
     /** For a template that lists the partitions. */
-    public String render(String template) {
-        return scope.render(template);
+    public String render(String section) {
+        return template.render(section);
     }
 
     /** A statement that fails if a partition which no agent has seen holds rows. */
     public String requireNoUnknownRows() {
-        return "\n" + scope.render("codegen/partitions#require_no_unknown_rows");
+        return "\n" + template.render("codegen/partitions#require_no_unknown_rows");
     }
 
     /** Covers the partitions that have come, and lets go of those that have left. It locks only those. */
     public static void follow(Session session, Names names) {
-        if (!session.isTrue(names.scope().render("codegen/partitions#any")) || !areBehind(session, names)) {
+        if (!session.isTrue(names.template().render("codegen/partitions#any")) || !areBehind(session, names)) {
             return;
         }
-        Scope scope = installed(names.scope()).scope;
-        session.execute(scope.render("codegen/partitions#void_indexes"));
-        String note = Arrivals.note(installed(names.scope()), scope);
+        SqlTemplate template = installed(names.template()).template;
+        session.execute(template.render("codegen/partitions#void_indexes"));
+        String note = AttachedPartitions.note(installed(names.template()), template);
         try {
             // By itself too, so that the rows need not wait for the locks that covering takes.
             session.execute("SELECT set_config('lock_timeout', '25ms', true);" + note);
-            session.execute(scope.fill(
+            session.execute(template.fill(
                             "SELECT set_config('lock_timeout', '25ms', true); SELECT FROM ${state}.state FOR UPDATE;")
                     + note
-                    + installed(names.scope()).cover());
+                    + installed(names.template()).cover());
         } catch (StoreException e) {
             // If a lock was in the way, the row trigger goes on capturing, and the next look tries again.
             if (e.kind() != StoreException.Kind.CONTENDED) {
@@ -76,7 +76,7 @@ public final class Partitions {
 
     /** Whether there is something to {@link #follow}. */
     public static boolean areBehind(Session session, Names names) {
-        String query = installed(names.scope()).scope.fill("SELECT EXISTS (${repairs})");
+        String query = installed(names.template()).template.fill("SELECT EXISTS (${repairs})");
         return session.plainQuery(query, row -> row.getBoolean(1)).getFirst();
     }
 

@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,54 +14,55 @@ record PendingCode(Blueprint blueprint) {
     private static final int MOST_ROUNDS = 32;
 
     /** Adds the statements that go around our own writes. */
-    Scope aroundStoring(Scope scope) {
-        Scope entry = scope.with("storingEntry", new Trust(blueprint.keys().names()).storingEntry());
-        return scope.with("holdMirror", render(entry, "hold")).with("resumeMirror", render(entry, "resume"));
+    SqlTemplate aroundStoring(SqlTemplate template) {
+        SqlTemplate entry =
+                template.with("storingEntry", new TrustCode(blueprint.keys().names()).storingEntry());
+        return template.with("holdMirror", render(entry, "hold")).with("resumeMirror", render(entry, "resume"));
     }
 
     /** Adds the statements that go around a routed write's storing of these arrays of keys and records. */
-    Scope aroundRequest(Scope scope, String keys, String records) {
-        Scope request = scope.with("requestedKeys", keys)
+    SqlTemplate aroundRequest(SqlTemplate template, String keys, String records) {
+        SqlTemplate request = template.with("requestedKeys", keys)
                 .with("requestedRecords", records)
                 .with("isPlain", new Effects(blueprint).isPlain());
-        return scope.with("beginRequest", render(request, "begin_request"))
+        return template.with("beginRequest", render(request, "begin_request"))
                 .with("endRequest", render(request, "end_request"))
                 .with("mirrorNoted", mirrorNoted(false));
     }
 
-    /** The statements of {@code template}, by which a routed write reads its records again once they are mirrored. */
-    String afterMirror(Scope scope, String template) {
+    /** The statements of {@code section}, by which a routed write reads its records again once they are mirrored. */
+    String afterMirror(SqlTemplate template, String section) {
         return blueprint.migration() == null
                 ? ""
-                : scope.with("isPlain", new Effects(blueprint).isPlain()).render(template);
+                : template.with("isPlain", new Effects(blueprint).isPlain()).render(section);
     }
 
     /** A statement that mirrors what has been noted, unless more is under way. */
     String mirrorNoted(boolean mayPostpone) {
-        return render(blueprint.scope().with("mayPostpone", mayPostpone), "mirror_noted");
+        return render(blueprint.template().with("mayPostpone", mayPostpone), "mirror_noted");
     }
 
     String functions() {
-        Scope scope = blueprint.scope();
+        SqlTemplate template = blueprint.template();
         MappedTable newRoot =
                 Objects.requireNonNull(blueprint.migration()).next().root();
-        return scope.with("mostRounds", MOST_ROUNDS)
+        return template.with("mostRounds", MOST_ROUNDS)
                 .with(
                         "atCommit",
                         Sql.lines(
                                 List.of("notes", "postponed", "reminders"),
-                                table -> scope.with("table", table).render(TEMPLATES + "at_commit")))
+                                table -> template.with("table", table).render(TEMPLATES + "at_commit")))
                 .with("batchSize", MirrorCode.BATCH_SIZE)
                 .with("newRoot", blueprint.pins().table(newRoot))
                 .with("newRootMatches", blueprint.keys().matches("t.", newRoot.key()))
                 .with("keepsRoot", !blueprint.isDropped(blueprint.old().root()))
                 .with(
                         "batchesOfPostponed",
-                        MirrorCode.batches(blueprint, blueprint.old(), scope.fill("${code}.postponed")))
+                        MirrorCode.batches(blueprint, blueprint.old(), template.fill("${code}.postponed")))
                 .render(TEMPLATES + "functions");
     }
 
-    private String render(Scope scope, String template) {
-        return blueprint.migration() == null ? "" : scope.render(TEMPLATES + template);
+    private String render(SqlTemplate template, String section) {
+        return blueprint.migration() == null ? "" : template.render(TEMPLATES + section);
     }
 }

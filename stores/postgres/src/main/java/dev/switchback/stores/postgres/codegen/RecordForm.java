@@ -8,9 +8,9 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.model.Conversions;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Transplant;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +59,7 @@ public record RecordForm(
         Mapping old = blueprint.old();
         Move move = blueprint.move();
         Blueprint.Migration migration = blueprint.migration();
-        Transplant design = move == null ? null : move.transplant();
+        MoveSchema design = move == null ? null : move.transplant();
         List<MappedTable> whole = tables(
                 old,
                 design == null
@@ -149,7 +149,7 @@ public record RecordForm(
 
     /** The statements that must come before anything that names a record. */
     String types() {
-        return new Scope()
+        return new SqlTemplate()
                 .with("code", schema)
                 .with("rowTypes", rowTypes())
                 .with("shownDefinition", Sql.list(fields, this::definition))
@@ -157,8 +157,8 @@ public record RecordForm(
     }
 
     /** The settings of a function that reads or writes records as they travel. */
-    String pinned(Scope scope) {
-        return scope.get("pinned") + (exact ? " SET " + MONEY : "");
+    String pinned(SqlTemplate template) {
+        return template.get("pinned") + (exact ? " SET " + MONEY : "");
     }
 
     public String definition() {
@@ -195,7 +195,7 @@ public record RecordForm(
     /** A query over records in this form, named {@code record}, for the rows of a table that it {@link #holds}. */
     public String rows(MappedTable table) {
         List<String> held = Table.names(columns(tableOf(table.field()).orElseThrow()));
-        return new Scope()
+        return new SqlTemplate()
                 .with("field", Sql.identifier(table.field()))
                 .with("columns", Sql.list(table.stored(), column -> {
                     int keyPart = table.key().indexOf(column.name());
@@ -219,7 +219,7 @@ public record RecordForm(
         List<Column> order = MappedTable.ownKey(old.table()).stream()
                 .map(old.table()::column)
                 .toList();
-        return new Scope()
+        return new SqlTemplate()
                 .with(
                         "columns",
                         Sql.list(

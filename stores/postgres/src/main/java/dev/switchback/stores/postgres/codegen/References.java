@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.PlannedFact;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,15 +20,15 @@ record References(Blueprint blueprint) {
 
     String functions() {
         return blueprint
-                .scope()
+                .template()
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .with("splitting", blueprint.migration() != null)
                 .render(TEMPLATES + "functions");
     }
 
     /** Statements for a block of store.sql, before it writes the table. {@code mirrored} are the tables whose rows it decides as a mirror. */
-    String beforeStoring(Scope ofTable, MappedTable table, List<MappedTable> mirrored) {
-        Scope scope = ofTable.with("isPlain", new Effects(blueprint).isPlain())
+    String beforeStoring(SqlTemplate ofTable, MappedTable table, List<MappedTable> mirrored) {
+        SqlTemplate template = ofTable.with("isPlain", new Effects(blueprint).isPlain())
                 .with("splitting", blueprint.migration() != null)
                 .with("identityNames", Sql.textArray(table.identity()))
                 .with(
@@ -41,12 +41,12 @@ record References(Blueprint blueprint) {
                         "sameRecordText",
                         Sql.literal(
                                 "(" + Sql.columns("t.", table.key()) + ") = (" + Sql.columns("r.", table.key()) + ")"));
-        return (hasList(table) ? scope.render(TEMPLATES + "values_stay") : "") + "\n"
-                + (mirrored.contains(table) ? scope.render(TEMPLATES + "unreferred") : "");
+        return (hasList(table) ? template.render(TEMPLATES + "values_stay") : "") + "\n"
+                + (mirrored.contains(table) ? template.render(TEMPLATES + "unreferred") : "");
     }
 
     /** A statement for the trigger of a split's table. */
-    String noteUpdate(Scope ofTrigger, MappedTable table) {
+    String noteUpdate(SqlTemplate ofTrigger, MappedTable table) {
         boolean isOld = blueprint.old().has(table.name());
         if (blueprint.migration() == null || (isOld && !blueprint.isDropped(table))) {
             return "";

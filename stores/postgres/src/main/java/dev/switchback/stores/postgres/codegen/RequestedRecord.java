@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                 layouts.form().whole().stream().map(MappedTable::field).toList();
         String lessWholeFields = wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields);
         return blueprint
-                .scope()
+                .template()
                 .with("fieldNames", Sql.textArray(Table.names(old.fields())))
                 .with(
                         "keyAsJson",
@@ -34,12 +34,12 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                         "populate",
                         lossyFields().isEmpty()
                                 ? "jsonb_populate_record"
-                                : blueprint.scope().fill("${code}.populate"))
+                                : blueprint.template().fill("${code}.populate"))
                 .with("findUnchanged", findUnchanged())
                 .with(
                         "readableBody",
                         readable(
-                                blueprint.scope(),
+                                blueprint.template(),
                                 "_body" + lessWholeFields + (lossyFields().isEmpty() ? "" : " - _unchanged"),
                                 lossyFields()))
                 .with("exactValues", exactValues())
@@ -68,7 +68,7 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
             Field field = blueprint.fields().get(i);
             if (field.defaultValue() != null && !keyFields.contains(field.name())) {
                 Column column = blueprint.old().fields().get(i);
-                assignments.add(new Scope()
+                assignments.add(new SqlTemplate()
                         .with("name", Sql.literal(field.name()))
                         .with(
                                 "value",
@@ -105,13 +105,13 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
     }
 
     /** An expression: these fields of a body, with each hstore among them as its type reads it. */
-    static String readable(Scope scope, String fields, List<Column> columns) {
+    static String readable(SqlTemplate template, String fields, List<Column> columns) {
         List<String> hstores = Table.names(columns.stream()
                 .filter(column -> column.baseType().matches("(.+\\.)?hstore(\\[])?"))
                 .toList());
         return hstores.isEmpty()
                 ? fields
-                : scope.get("code") + ".with_hstore_texts(" + fields + ", " + Sql.textArray(hstores) + ")";
+                : template.get("code") + ".with_hstore_texts(" + fields + ", " + Sql.textArray(hstores) + ")";
     }
 
     /** The fields that JSON may not tell all of, but for those that hold a table's rows. */
@@ -127,7 +127,7 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
             return "";
         }
         return blueprint
-                .scope()
+                .template()
                 .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                 .with(
                         "mayBeLossy",
@@ -170,11 +170,11 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                         .isPresent();
     }
 
-    private String render(String template, Column field) {
+    private String render(String section, Column field) {
         return blueprint
-                .scope()
+                .template()
                 .with("name", Sql.literal(field.name()))
                 .with("field", field.quoted())
-                .render("codegen/requested#" + template);
+                .render("codegen/requested#" + section);
     }
 }

@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** The SQL that makes a further table's rows, in the record's own form, from the array in a routed write's body. */
@@ -12,18 +12,20 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
 
     String statements() {
         List<Column> columns = RecordForm.columns(table);
-        Scope scope = named().with("rowType", form.rowType(table))
+        SqlTemplate template = named().with("rowType", form.rowType(table))
                 .with("definition", form.rowDefinition(table))
                 .with("columns", Sql.columns("c.", Table.names(columns)));
-        return withElementChecks(scope, form, table, "k.", blueprint.keys().parts())
+        return withElementChecks(template, form, table, "k.", blueprint.keys().parts())
                 .with("values", Sql.list(columns, this::value))
-                .with("parsed", columns.isEmpty() ? "(SELECT) x" : parsed(scope))
+                .with("parsed", columns.isEmpty() ? "(SELECT) x" : parsed(template))
                 .render("codegen/record_form#requested_rows");
     }
 
     /** Adds what it takes to refuse an element with an unknown field, or with a key other than the one in these variables. */
-    static Scope withElementChecks(Scope scope, RecordForm form, MappedTable table, String prefix, List<String> key) {
-        return scope.with("columnNames", Sql.textArray(Table.names(table.table().columns())))
+    static SqlTemplate withElementChecks(
+            SqlTemplate template, RecordForm form, MappedTable table, String prefix, List<String> key) {
+        return template.with(
+                        "columnNames", Sql.textArray(Table.names(table.table().columns())))
                 .with("keyDefinition", definitions(form, table, table.key()))
                 .with(
                         "sameKey",
@@ -37,16 +39,16 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
                                                 Sql.identifier(key.get(i)))));
     }
 
-    private String parsed(Scope scope) {
+    private String parsed(SqlTemplate template) {
         if (RecordForm.fitsJson(table)) {
-            return scope.render("codegen/record_form#parsed");
+            return template.render("codegen/record_form#parsed");
         }
         List<String> own =
                 table.identity().subList(table.key().size(), table.identity().size());
-        return scope.with("ownKeyDefinition", definitions(form, table, table.identity()))
+        return template.with("ownKeyDefinition", definitions(form, table, table.identity()))
                 .with(
                         "readableElement",
-                        RequestedRecord.readable(scope, "e.element - same.names", RecordForm.columns(table)))
+                        RequestedRecord.readable(template, "e.element - same.names", RecordForm.columns(table)))
                 .with("table", blueprint.pins().table(table))
                 .with(
                         "matches",
@@ -71,8 +73,8 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
         return Sql.list(columns, name -> form.definition(table.table().column(name)));
     }
 
-    private Scope named() {
+    private SqlTemplate named() {
         String field = table.field();
-        return blueprint.scope().with("field", Sql.identifier(field)).with("name", Sql.literal(field));
+        return blueprint.template().with("field", Sql.identifier(field)).with("name", Sql.literal(field));
     }
 }

@@ -13,7 +13,7 @@ record Respellings(Blueprint blueprint, RecordForm form) {
         boolean any = blueprint.old().tables().stream()
                 .anyMatch(table -> table.table().columns().stream().anyMatch(column -> isRespelled(table, column)));
         return blueprint
-                .scope()
+                .template()
                 .with("sameValues", any ? valuesOf("(_a).") + " = " + valuesOf("(_b).") : "false")
                 .render("codegen/respellings#function");
     }

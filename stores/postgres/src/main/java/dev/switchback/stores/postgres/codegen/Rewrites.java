@@ -25,7 +25,7 @@ record Rewrites(Blueprint blueprint) {
 
     String functions() {
         return blueprint
-                .scope()
+                .template()
                 .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
                 .with("rewritten", Sql.literal(Errors.REWRITTEN))
                 .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
@@ -61,7 +61,7 @@ record Rewrites(Blueprint blueprint) {
                 .distinct()
                 .toList();
         String guard = blueprint
-                .scope()
+                .template()
                 .with("names", Sql.textArray(names))
                 .with("scans", Sql.join(" UNION ALL ", read, this::scanOf))
                 .render("codegen/rewrites#guard");
@@ -70,7 +70,7 @@ record Rewrites(Blueprint blueprint) {
 
     /** A scan that is planned away still locks its table, but not the partitions. */
     private String scanOf(MappedTable table) {
-        Pins pins = blueprint.pins();
+        PinnedViews pins = blueprint.pins();
         return table.table().partitioned()
                 ? pins.scanOfPartitions(table)
                 : "SELECT FROM " + pins.table(table) + " WHERE false";

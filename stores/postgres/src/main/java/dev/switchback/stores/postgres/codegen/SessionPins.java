@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.SessionSettings;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -32,7 +32,7 @@ record SessionPins(Blueprint blueprint) {
     String functions() {
         List<String> names = names();
         return blueprint
-                .scope()
+                .template()
                 .with("current", current(names))
                 .with("ownSession", Sql.literal(SessionSettings.OWN_SESSION_MARK))
                 .with(
@@ -67,13 +67,14 @@ record SessionPins(Blueprint blueprint) {
     private String ensure(Predicate<String> looked) {
         List<String> names = names();
         List<String> some = names.stream().filter(looked).toList();
-        Scope scope = blueprint.scope();
-        return scope.with("current", current(some))
+        SqlTemplate template = blueprint.template();
+        return template.with("current", current(some))
                 .with(
                         "wanted",
                         Sql.list(
                                 some,
-                                name -> scope.fill("(${code}.pinned_settings())[" + (names.indexOf(name) + 1) + "]")))
+                                name -> template.fill(
+                                        "(${code}.pinned_settings())[" + (names.indexOf(name) + 1) + "]")))
                 .render("codegen/session_pins#ensure");
     }
 
@@ -95,7 +96,7 @@ record SessionPins(Blueprint blueprint) {
 
     private List<String> names() {
         return Stream.concat(
-                        CLAUSE.matcher(blueprint.scope().get("pinned"))
+                        CLAUSE.matcher(blueprint.template().get("pinned"))
                                 .results()
                                 .map(clause -> clause.group(1)),
                         Stream.of(LOCK_WAIT))

@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,55 +18,55 @@ record SoleLayoutCode(Blueprint blueprint) {
         return blueprint.next() == null && blueprint.keys().haveOneSpelling();
     }
 
-    String functionOf(MappedTable table, Event event) {
+    String functionOf(MappedTable table, TriggerEvent event) {
         return event.word() + "_" + blueprint.numberOf(table);
     }
 
     String functions() {
-        List<String> parts = new ArrayList<>(List.of(blueprint.scope().render(TEMPLATES + "functions")));
+        List<String> parts = new ArrayList<>(List.of(blueprint.template().render(TEMPLATES + "functions")));
         for (MappedTable table : blueprint.old().tables()) {
-            for (Event event : Event.values()) {
+            for (TriggerEvent event : TriggerEvent.values()) {
                 parts.add(written(table, event));
             }
         }
         return String.join("\n", parts);
     }
 
-    private String written(MappedTable table, Event event) {
+    private String written(MappedTable table, TriggerEvent event) {
         WrittenKeys keys = new WrittenKeys(blueprint, table, false);
         String rows = event.everyRow();
-        Scope base = blueprint.scope();
-        Scope scope = base.with("rows", rows)
+        SqlTemplate base = blueprint.template();
+        SqlTemplate template = base.with("rows", rows)
                 .with("unadmitted", base.render("codegen/unfenced#unadmitted"))
                 .with("onConflict", base.render(TEMPLATES + "on_conflict"));
-        String one = ifAtMost(scope, 1, keys.of(event.transitionTables().getLast()) + " LIMIT 1");
-        if (event == Event.UPDATE) {
-            one += scope.with("oldKeys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "and_key_stays");
+        String one = ifAtMost(template, 1, keys.of(event.transitionTables().getLast()) + " LIMIT 1");
+        if (event == TriggerEvent.UPDATE) {
+            one += template.with("oldKeys", keys.of(TriggerEvent.OLD_ROWS)).render(TEMPLATES + "and_key_stays");
         }
-        String few = ifAtMost(scope, FEW_ROWS, keys.ofFirst(event, FEW_ROWS));
-        return scope.with("function", functionOf(table, event))
+        String few = ifAtMost(template, FEW_ROWS, keys.ofFirst(event, FEW_ROWS));
+        return template.with("function", functionOf(table, event))
                 .with(
                         "lockRoots",
                         table.equals(blueprint.old().root())
                                 ? ""
-                                : scope.with("most", FEW_ROWS)
+                                : template.with("most", FEW_ROWS)
                                         .with("batches", Sql.literal(keys.batches(event.transitionTables())))
                                         .with("first", keys.ofFirst(event, FEW_ROWS))
                                         .render(TEMPLATES + "lock_roots"))
-                .with("bumpOne", bump(scope, one, "epoch_of_one"))
-                .with("bumpFew", bump(scope, few, "epoch_of_one"))
-                .with("bumpMany", Sql.literal(bump(scope, "(" + keys.all(event) + ") k", "epoch_of_many")))
+                .with("bumpOne", bump(template, one, "epoch_of_one"))
+                .with("bumpFew", bump(template, few, "epoch_of_one"))
+                .with("bumpMany", Sql.literal(bump(template, "(" + keys.all(event) + ") k", "epoch_of_many")))
                 .with("noting", keys.notes(event, query -> "EXECUTE " + Sql.literal(query)))
                 .render(TEMPLATES + "written");
     }
 
-    private static String bump(Scope scope, String source, String epoch) {
-        return scope.with("source", source)
-                .with("epoch", scope.render(TEMPLATES + epoch))
+    private static String bump(SqlTemplate template, String source, String epoch) {
+        return template.with("source", source)
+                .with("epoch", template.render(TEMPLATES + epoch))
                 .render(TEMPLATES + "bump");
     }
 
-    private static String ifAtMost(Scope scope, int most, String keys) {
-        return scope.with("most", most).with("keys", keys).render(TEMPLATES + "if_at_most");
+    private static String ifAtMost(SqlTemplate template, int most, String keys) {
+        return template.with("most", most).with("keys", keys).render(TEMPLATES + "if_at_most");
     }
 }

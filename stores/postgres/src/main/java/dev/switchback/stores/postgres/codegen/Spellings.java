@@ -9,18 +9,18 @@ public record Spellings(Session session, Names names) {
 
     static String functions(Blueprint blueprint) {
         return blueprint
-                .scope()
+                .template()
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .render("codegen/spellings#functions");
     }
 
     public boolean haveChanged() {
         return session.hasRelation(names.code() + ".respelled")
-                && session.isTrue(names.scope().render("codegen/spellings#any"));
+                && session.isTrue(names.template().render("codegen/spellings#any"));
     }
 
     /** Whether they have, and the functions can be made again in the middle of a migration within one store. */
     public boolean callForRefit() {
-        return haveChanged() && session.isTrue(names.scope().render("codegen/spellings#alone"));
+        return haveChanged() && session.isTrue(names.template().render("codegen/spellings#alone"));
     }
 }

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -14,7 +14,7 @@ public record SpentCode(Names names) {
 
     /** Takes the place of {@link CodeSwap#dropOld}. */
     public String setAside(Session session) {
-        return Shelf.hasEventTriggers(session) ? new CodeSwap(names).dropOld() : "\n" + render("set_aside");
+        return DeferredDrops.hasEventTriggers(session) ? new CodeSwap(names).dropOld() : "\n" + render("set_aside");
     }
 
     /** Once the step has committed. What a backup is reading stays for the next generation to drop. */
@@ -32,12 +32,12 @@ public record SpentCode(Names names) {
     /** For a transaction that makes a schema in any case. */
     void drop(Session session) {
         if (session.hasSchema(names.spentCode())) {
-            session.execute(Shelf.dropSchemas(names.spentCode()));
+            session.execute(DeferredDrops.dropSchemas(names.spentCode()));
         }
     }
 
     private String render(String part) {
-        return names.scope()
+        return names.template()
                 .with("spent", names.spentCode())
                 .with("spentName", Sql.literal(names.spentCode()))
                 .render("codegen/spent#" + part);

@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +48,9 @@ record StoreCode(
     }
 
     /** Adds the statements that go around our own writes, even within another's. They need {@code _outer} and {@code _ignored}. */
-    static Scope storing(Scope scope) {
-        return scope.with("beginStoring", scope.render("codegen/store#begin_storing"))
-                .with("endStoring", scope.render("codegen/store#end_storing"));
+    static SqlTemplate storing(SqlTemplate template) {
+        return template.with("beginStoring", template.render("codegen/store#begin_storing"))
+                .with("endStoring", template.render("codegen/store#end_storing"));
     }
 
     /** A function of keys and their records. */
@@ -76,7 +76,7 @@ record StoreCode(
                         block(this::compareChange))
                 + "\n"
                 + blueprint
-                        .scope()
+                        .template()
                         .with(
                                 "holdMore",
                                 Sql.join(
@@ -100,15 +100,15 @@ record StoreCode(
     }
 
     private String function(String name, String parameters, String block) {
-        Scope scope = blueprint.scope();
-        return scope.with("name", name)
-                .with("parameters", scope.fill(parameters))
+        SqlTemplate template = blueprint.template();
+        return template.with("name", name)
+                .with("parameters", template.fill(parameters))
                 .with("block", block)
                 .render("codegen/store#function");
     }
 
     private String block(Function<MappedTable, String> comparison) {
-        return storing(blueprint.scope())
+        return storing(blueprint.template())
                 .with(
                         "declarations",
                         Sql.lines(tables, table -> layouts.scopeOf(table).render("codegen/store#declare")))
@@ -162,14 +162,15 @@ record StoreCode(
     }
 
     private String compareChange(MappedTable table) {
-        Scope scope = scopeOf(table);
+        SqlTemplate template = scopeOf(table);
         String before = layouts.rowsOf(table, "_before");
         String held = layouts.heldForKey(table);
-        String columns = scope.get("differingColumns");
-        return scope.with(
-                        "withBefore", compareOne(table, before, scope.render("codegen/store_change#is_held"), columns))
+        String columns = template.get("differingColumns");
+        return template.with(
+                        "withBefore",
+                        compareOne(table, before, template.render("codegen/store_change#is_held"), columns))
                 .with("withHeld", compareOne(table, held, "h._present", columns))
-                .with("differs", scope.render("codegen/store#differs"))
+                .with("differs", template.render("codegen/store#differs"))
                 .with("held", held)
                 .with("rowsBefore", before)
                 .render("codegen/store_change#compare");
@@ -180,10 +181,10 @@ record StoreCode(
     }
 
     private String delete(MappedTable table) {
-        Scope scope = layouts.scopeOf(table);
+        SqlTemplate template = layouts.scopeOf(table);
         return mayLoseRows.contains(table)
-                ? write(scope, "_gone", "delete_one", byPlace("delete", table), "require_deleted")
-                : scope.render("codegen/store#refuse_delete");
+                ? write(template, "_gone", "delete_one", byPlace("delete", table), "require_deleted")
+                : template.render("codegen/store#refuse_delete");
     }
 
     /** The deletes, with the statement of write_order.sql that takes the place of some of them and of what follows. */
@@ -194,7 +195,7 @@ record StoreCode(
         List<MappedTable> losing =
                 tables.reversed().stream().filter(mayLoseRows::contains).toList();
         return blueprint
-                .scope()
+                .template()
                 .with("isPlain", new Effects(blueprint).isPlain())
                 .with("deletes", Sql.lines(tables.reversed(), this::deleteInItsPass))
                 .with(
@@ -216,23 +217,23 @@ record StoreCode(
     }
 
     private String updateAndInsertParts(MappedTable table) {
-        Scope scope = textsOf(table);
-        return scope.render(ORDER + "update_parts") + "\n" + scope.render(ORDER + "insert_part");
+        SqlTemplate template = textsOf(table);
+        return template.render(ORDER + "update_parts") + "\n" + template.render(ORDER + "insert_part");
     }
 
     private String forget(MappedTable table) {
-        Scope scope = textsOf(table);
-        return scope.with("forgetGone", mayLoseRows.contains(table) ? scope.fill("_gone${n} := NULL;") : "")
+        SqlTemplate template = textsOf(table);
+        return template.with("forgetGone", mayLoseRows.contains(table) ? template.fill("_gone${n} := NULL;") : "")
                 .render(ORDER + "forget");
     }
 
     /** What the statements that are put together at run time need. */
-    private Scope textsOf(MappedTable table) {
-        Scope scope = layouts.scopeOf(table);
-        return scope.with("tableText", Sql.literal(scope.get("table")))
-                .with("sameRowText", Sql.literal(scope.get("sameRow")))
+    private SqlTemplate textsOf(MappedTable table) {
+        SqlTemplate template = layouts.scopeOf(table);
+        return template.with("tableText", Sql.literal(template.get("table")))
+                .with("sameRowText", Sql.literal(template.get("sameRow")))
                 .with("storedNames", Sql.textArray(table.storedNames()))
-                .with("namesText", Sql.literal(scope.get("names")))
+                .with("namesText", Sql.literal(template.get("names")))
                 .with("identityText", Sql.literal(Sql.columns("r.", table.identity())))
                 .with("assignmentTexts", Sql.textArray(assignments(table)))
                 .with(
@@ -256,12 +257,12 @@ record StoreCode(
         if (assigned(table).isEmpty()) {
             return "";
         }
-        Scope scope = scopeOf(table)
+        SqlTemplate template = scopeOf(table)
                 .with("assignments", Assignments.of(layouts.form(), assigned(table), "r."))
                 .with("inTheirPartitions", inTheirPartitions(table));
-        return scope.with("ofAllColumns", write(scope, "_changed", "update_one", byPlace("update", table), null))
+        return template.with("ofAllColumns", write(template, "_changed", "update_one", byPlace("update", table), null))
                 .with("triesOrders", purpose != Purpose.EXACT_MIRROR)
-                .with("requireUpdated", ofRequest(scope, "require_updated"))
+                .with("requireUpdated", ofRequest(template, "require_updated"))
                 .render("codegen/store#update_changed");
     }
 
@@ -291,24 +292,24 @@ record StoreCode(
     }
 
     private String insert(MappedTable table) {
-        Scope scope = layouts.scopeOf(table).with("values", Sql.columns("r.", table.storedNames()));
-        return write(scope, "_added", "insert_one", "insert", "require_inserted");
+        SqlTemplate template = layouts.scopeOf(table).with("values", Sql.columns("r.", table.storedNames()));
+        return write(template, "_added", "insert_one", "insert", "require_inserted");
     }
 
-    private String write(Scope ofTable, String rows, String ofOne, String ofMany, @Nullable String check) {
-        Scope scope = ofTable.with("rows", rows + ofTable.get("n"));
-        return scope.with("ofOne", scope.render("codegen/store#" + ofOne))
-                .with("ofMany", scope.render("codegen/store#" + ofMany))
-                .with("requireWritten", ofRequest(scope, check))
+    private String write(SqlTemplate ofTable, String rows, String ofOne, String ofMany, @Nullable String check) {
+        SqlTemplate template = ofTable.with("rows", rows + ofTable.get("n"));
+        return template.with("ofOne", template.render("codegen/store#" + ofOne))
+                .with("ofMany", template.render("codegen/store#" + ofMany))
+                .with("requireWritten", ofRequest(template, check))
                 .render("codegen/store#each_kind");
     }
 
     /** A mirror needs no such check, since what it reads back must be what it was given. */
-    private String ofRequest(Scope scope, @Nullable String check) {
-        return purpose == Purpose.REQUEST && check != null ? scope.render("codegen/store#" + check) : "";
+    private String ofRequest(SqlTemplate template, @Nullable String check) {
+        return purpose == Purpose.REQUEST && check != null ? template.render("codegen/store#" + check) : "";
     }
 
-    private Scope scopeOf(MappedTable table) {
+    private SqlTemplate scopeOf(MappedTable table) {
         return textsOf(table)
                 .with(
                         "isWanted",
@@ -321,7 +322,7 @@ record StoreCode(
                         layouts.differingColumns(table, assigned(table), purpose == Purpose.EXACT_MIRROR));
     }
 
-    private static String byPlace(String template, MappedTable table) {
-        return table.table().partitioned() ? template + "_partitioned" : template;
+    private static String byPlace(String section, MappedTable table) {
+        return table.table().partitioned() ? section + "_partitioned" : section;
     }
 }

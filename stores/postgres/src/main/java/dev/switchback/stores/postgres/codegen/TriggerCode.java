@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +16,23 @@ public final class TriggerCode {
 
     private final Blueprint blueprint;
     private final Blueprint.@Nullable Migration migration;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final SoleLayoutCode sole;
-    private final Trust trust;
+    private final TrustCode trust;
 
     public TriggerCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.migration = blueprint.migration();
-        this.scope = blueprint.scope();
+        this.template = blueprint.template();
         this.sole = new SoleLayoutCode(blueprint);
-        this.trust = new Trust(blueprint.keys().names());
+        this.trust = new TrustCode(blueprint.keys().names());
     }
 
     String functions(RecordCode records) {
-        List<String> parts = new ArrayList<>(List.of(scope.render("catalog/subscriptions#functions")));
+        List<String> parts = new ArrayList<>(List.of(template.render("catalog/subscriptions#functions")));
         if (blueprint.move() == null) {
-            parts.add(scope.render("codegen/unfenced#table"));
-            parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
+            parts.add(template.render("codegen/unfenced#table"));
+            parts.add(template.with("unadmitted", template.render("codegen/unfenced#unadmitted"))
                     .render("codegen/unfenced#outside_a_move"));
         }
         parts.add(
@@ -41,14 +41,14 @@ public final class TriggerCode {
                     case GroupCode group -> group.capturing();
                 });
         if (blueprint.next() != null) {
-            parts.add(scope.render("codegen/triggers#refuse_truncate"));
+            parts.add(template.render("codegen/triggers#refuse_truncate"));
         }
         return String.join("\n", parts);
     }
 
     private String ofEachTable(LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(List.of(scope.render("codegen/written#next_batch")));
-        parts.add(scope.with(
+        List<String> parts = new ArrayList<>(List.of(template.render("codegen/written#next_batch")));
+        parts.add(template.with(
                         "rootKeyNames", Sql.textArray(blueprint.old().root().key()))
                 .with(
                         "matches",
@@ -69,7 +69,7 @@ public final class TriggerCode {
             }
         }
         if (migration != null) {
-            parts.add(scope.render("codegen/triggers#guards"));
+            parts.add(template.render("codegen/triggers#guards"));
         }
         return String.join("\n", parts);
     }
@@ -115,18 +115,18 @@ public final class TriggerCode {
     }
 
     /** Closes new tables in the transaction that creates them. {@link #triggers} replaces these triggers. */
-    public static String closeUntilMirrored(Scope scope, List<String> newTables) {
-        return scope.render("codegen/triggers#refuse_unmirrored") + "\n"
+    public static String closeUntilMirrored(SqlTemplate template, List<String> newTables) {
+        return template.render("codegen/triggers#refuse_unmirrored") + "\n"
                 + Sql.lines(
                         newTables,
                         table -> trigger(
-                                scope.with("table", table),
+                                template.with("table", table),
                                 "switchback_statement",
                                 ANY_WRITE,
                                 STATEMENT,
                                 "true",
                                 "refuse_unmirrored()"))
-                + Partitions.of(scope, newTables).cover();
+                + Partitions.of(template, newTables).cover();
     }
 
     private String beforeWrites(MappedTable table) {
@@ -140,7 +140,7 @@ public final class TriggerCode {
                 blueprint.isOfAGroup() && !table.table().partitioned() ? "(" + Sql.literal(table.name()) + ")" : "()";
         String direct = Sql.join(
                         "",
-                        List.of(Event.values()),
+                        List.of(TriggerEvent.values()),
                         event -> afterStatement(table, "switchback_", event, functionOf(table, event) + arguments))
                 + byRow(table, ofRow + arguments);
         MovedRows moved = new MovedRows(blueprint);
@@ -151,7 +151,7 @@ public final class TriggerCode {
                         + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
     }
 
-    private String functionOf(MappedTable table, Event event) {
+    private String functionOf(MappedTable table, TriggerEvent event) {
         if (blueprint.isOfAGroup()) {
             return "written";
         }
@@ -161,10 +161,10 @@ public final class TriggerCode {
     /** Their names sort after those of {@link #afterWrites}. */
     private String vetting(MappedTable table) {
         String prefix = "switchback_vet_";
-        Bypasses bypasses = new Bypasses(blueprint);
+        UntriggeredWrites bypasses = new UntriggeredWrites(blueprint);
         return Sql.join(
                         "",
-                        List.of(Event.values()),
+                        List.of(TriggerEvent.values()),
                         event -> afterStatement(table, prefix, event, bypasses.vetting(table, event, false) + "()"))
                 + Sql.join(
                         "",
@@ -173,21 +173,21 @@ public final class TriggerCode {
                                 .byRow(table, prefix, event, bypasses.vetting(table, event, true)));
     }
 
-    private String afterStatement(MappedTable table, String prefix, Event event, String call) {
+    private String afterStatement(MappedTable table, String prefix, TriggerEvent event, String call) {
         return trigger(
                 table,
                 prefix + event.word(),
                 "AFTER " + event,
                 event.referencing() + " " + STATEMENT,
                 blueprint.isOfAGroup() && blueprint.move() == null
-                        ? scope.fill("${code}.notes_writes()")
+                        ? template.fill("${code}.notes_writes()")
                         : trust.notStoring(),
                 call);
     }
 
     /** For the writes that fire none of the table's statement triggers. */
     private String byRow(MappedTable table, String function) {
-        String unseen = scope.with("tableName", Sql.literal(table.name()))
+        String unseen = template.with("tableName", Sql.literal(table.name()))
                 .fill("${code}.passes_statement_triggers(${tableName})");
         return trigger(table, "switchback_unseen", "AFTER INSERT OR UPDATE OR DELETE", ROW, unseen, function)
                 + inLaterPartitions(table, function);
@@ -221,8 +221,9 @@ public final class TriggerCode {
     }
 
     /** ALWAYS, because session_replication_role = replica would skip it otherwise. */
-    static String trigger(Scope ofTable, String name, String event, String level, String condition, String function) {
-        Scope filled = ofTable.with("name", Sql.identifier(name))
+    static String trigger(
+            SqlTemplate ofTable, String name, String event, String level, String condition, String function) {
+        SqlTemplate filled = ofTable.with("name", Sql.identifier(name))
                 .with("event", event)
                 .with("scope", level)
                 .with("condition", condition)
@@ -268,7 +269,7 @@ public final class TriggerCode {
                 .toList();
     }
 
-    private Scope scopeOf(MappedTable table) {
-        return scope.with("table", table.name()).with("n", blueprint.numberOf(table));
+    private SqlTemplate scopeOf(MappedTable table) {
+        return template.with("table", table.name()).with("n", blueprint.numberOf(table));
     }
 }

@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.codegen;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,7 +19,7 @@ final class WrittenCode {
     private final MappedTable table;
     private final boolean byRow;
     private final WrittenKeys keys;
-    private final Scope scope;
+    private final SqlTemplate template;
 
     WrittenCode(Blueprint blueprint, LayoutCode layouts, MappedTable table, boolean byRow) {
         this.blueprint = blueprint;
@@ -27,9 +27,9 @@ final class WrittenCode {
         this.table = table;
         this.byRow = byRow;
         this.keys = new WrittenKeys(blueprint, table, byRow);
-        Scope base = blueprint.scope();
-        this.scope = base.with("oldRows", keys.rows(Event.OLD_ROWS))
-                .with("newRows", keys.rows(Event.NEW_ROWS))
+        SqlTemplate base = blueprint.template();
+        this.template = base.with("oldRows", keys.rows(TriggerEvent.OLD_ROWS))
+                .with("newRows", keys.rows(TriggerEvent.NEW_ROWS))
                 .with("mirrorNoted", new PendingCode(blueprint).mirrorNoted(true))
                 .with("identity", Sql.columns("t.", table.identity()))
                 .with("keyColumns", "ROW(" + Sql.columns("t.", new References(blueprint).keyColumns(table)) + ")::text")
@@ -41,28 +41,29 @@ final class WrittenCode {
     }
 
     String function() {
-        Scope filled = scope.with("function", name(blueprint, table, byRow))
+        SqlTemplate filled = template.with("function", name(blueprint, table, byRow))
                 .with("ending", blueprint.migration() == null ? "" : ending())
-                .with("noteUpdate", new References(blueprint).noteUpdate(scope, table))
+                .with("noteUpdate", new References(blueprint).noteUpdate(template, table))
                 .with("lockRoots", lockRoots("_keys"))
                 .with("oneRow", "")
                 .with("decide", "")
-                .with("each", scope.render(TEMPLATES + "mirror"))
+                .with("each", template.render(TEMPLATES + "mirror"))
                 // A move fences plain SQL until the server is readmitted.
                 .with("noting", blueprint.move() == null ? render(byEvent(this::notes), "noting") : "");
         if (blueprint.move() != null) {
             filled = filled.with(
                     "each",
-                    scope.with("isRoot", table.equals(blueprint.old().root())).render("move/move_outbox#written"));
+                    template.with("isRoot", table.equals(blueprint.old().root()))
+                            .render("move/move_outbox#written"));
         } else if (blueprint.migration() == null) {
-            filled = filled.with("each", scope.render(TEMPLATES + "only_layout"));
+            filled = filled.with("each", template.render(TEMPLATES + "only_layout"));
         } else if (blueprint.old().has(table.name())) {
-            Scope old = oldTable();
+            SqlTemplate old = oldTable();
             filled = filled.with("decide", old.render(TEMPLATES + "old_table")).with("oneRow", oneRow(old));
         } else {
             filled = filled.with(
                     "decide",
-                    scope.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
+                    template.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
                             .render(TEMPLATES + "new_table"));
         }
         return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");
@@ -70,7 +71,7 @@ final class WrittenCode {
 
     /** No trigger has seen the statement of a lone row begin, so that counts as naming its table. */
     private String ending() {
-        return scope.with("named", byRow ? "true" : scope.fill("${code}.end_statement(TG_RELID, TG_OP)"))
+        return template.with("named", byRow ? "true" : template.fill("${code}.end_statement(TG_RELID, TG_OP)"))
                 .render(TEMPLATES + "ending");
     }
 
@@ -78,35 +79,35 @@ final class WrittenCode {
     private String lockRoots(String ofKeys) {
         return blueprint.old().has(table.name())
                         && !table.equals(blueprint.old().root())
-                ? scope.with("keys", ofKeys).fill("_ignored := ${code}.lock_roots_first(${keys});")
+                ? template.with("keys", ofKeys).fill("_ignored := ${code}.lock_roots_first(${keys});")
                 : "";
     }
 
-    private String render(String statements, String template) {
-        return scope.with("statements", statements).render(TEMPLATES + template);
+    private String render(String statements, String section) {
+        return template.with("statements", statements).render(TEMPLATES + section);
     }
 
-    private String byEvent(Function<Event, String> statements) {
-        Scope filled = scope;
-        for (Event event : Event.values()) {
+    private String byEvent(Function<TriggerEvent, String> statements) {
+        SqlTemplate filled = template;
+        for (TriggerEvent event : TriggerEvent.values()) {
             filled = filled.with(event.word(), statements.apply(event));
         }
         return filled.render(TEMPLATES + "by_event");
     }
 
-    private String notes(Event event) {
+    private String notes(TriggerEvent event) {
         return keys.notes(event, UnaryOperator.identity());
     }
 
-    private String collect(Event event) {
-        return scope.with("rows", keys.rows(event.everyRow()))
+    private String collect(TriggerEvent event) {
+        return template.with("rows", keys.rows(event.everyRow()))
                 .with("most", MirrorCode.BATCH_SIZE)
                 .with("first", keys.ofFirst(event, MirrorCode.BATCH_SIZE))
                 .with("batches", keys.batches(event.transitionTables()))
                 .render(TEMPLATES + "collect");
     }
 
-    private String oneRow(Scope old) {
+    private String oneRow(SqlTemplate old) {
         if (byRow || !blueprint.keys().haveOneSpelling()) {
             return "";
         }
@@ -118,7 +119,7 @@ final class WrittenCode {
                 .with("newKey", blueprint.keys().of("n.", table.key()))
                 .with("sameIdentity", identical(table.identity()))
                 .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))
-                .with("onConflict", scope.render("codegen/sole_layout#on_conflict"))
+                .with("onConflict", template.render("codegen/sole_layout#on_conflict"))
                 .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                 .render(TEMPLATES + "one_row");
     }
@@ -130,7 +131,7 @@ final class WrittenCode {
     }
 
     /** The three conditions say whether the statement wrote something that only the old layout has. */
-    private Scope oldTable() {
+    private SqlTemplate oldTable() {
         List<Column> oldOnly = blueprint.oldOnlyColumns(table);
         String inserted = "false";
         String updated = "false";
@@ -140,21 +141,21 @@ final class WrittenCode {
             updated = "true";
             deleted = table.equals(blueprint.old().root())
                     ? "true"
-                    : scope.with("keys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "of_kept_record");
+                    : template.with("keys", keys.of(TriggerEvent.OLD_ROWS)).render(TEMPLATES + "of_kept_record");
         } else if (!oldOnly.isEmpty()) {
             boolean isFilled = table.equals(blueprint.old().root())
                     && !new FillCode(blueprint).filledColumns().isEmpty();
-            inserted = scope.with("given", FillCode.givesOldOnly(blueprint, table))
+            inserted = template.with("given", FillCode.givesOldOnly(blueprint, table))
                     .render(TEMPLATES + (isFilled ? "gave_old_only" : "inserts_old_only"));
-            updated = scope.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
+            updated = template.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
                     .render(TEMPLATES + "updates_old_only");
         }
         Blueprint.Migration migration = blueprint.migration();
-        String noteOldSide = scope.with(
+        String noteOldSide = template.with(
                         "nameGoes", migration == null || !migration.expansion().replaces(table.name()))
-                .with("oldWrittenAt", Sql.literal(scope.fill("${state}.old_layout_written_at")))
+                .with("oldWrittenAt", Sql.literal(template.fill("${state}.old_layout_written_at")))
                 .render(TEMPLATES + "note_old_side");
-        return scope.with(
+        return template.with(
                         "keyChangeCheck",
                         keyChangeCheck(blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
                 .with("noteOldSide", noteOldSide)
@@ -166,6 +167,6 @@ final class WrittenCode {
     private String keyChangeCheck(List<MappedTable> mirrored) {
         return mirrored.isEmpty()
                 ? ""
-                : scope.with("mirrored", MappedTable.asOids(mirrored)).render(TEMPLATES + "key_change_check");
+                : template.with("mirrored", MappedTable.asOids(mirrored)).render(TEMPLATES + "key_change_check");
     }
 }

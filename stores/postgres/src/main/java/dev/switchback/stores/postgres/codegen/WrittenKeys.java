@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 record WrittenKeys(Blueprint blueprint, MappedTable table, boolean byRow) {
     /** What to select from, for {@code old_rows} or {@code new_rows}. */
     String rows(String transitionTable) {
-        String row = transitionTable.equals(Event.OLD_ROWS) ? "(SELECT OLD.*)" : "(SELECT NEW.*)";
+        String row = transitionTable.equals(TriggerEvent.OLD_ROWS) ? "(SELECT OLD.*)" : "(SELECT NEW.*)";
         return blueprint.pins().rows(table, byRow ? row : transitionTable);
     }
 
@@ -24,18 +24,19 @@ record WrittenKeys(Blueprint blueprint, MappedTable table, boolean byRow) {
     }
 
     /** A query: each key of the first rows, once. The planner knows the limit, so its plan suits any statement's size. */
-    String ofFirst(Event event, int rows) {
+    String ofFirst(TriggerEvent event, int rows) {
         return distinct(event.transitionTables(), " LIMIT " + rows, "");
     }
 
-    String all(Event event) {
+    String all(TriggerEvent event) {
         return distinct(event.transitionTables(), "", "");
     }
 
     /** A query for arrays of keys, each of a bounded size. */
     String batches(List<String> transitionTables) {
-        Scope scope = blueprint.scope();
-        return scope.with("distinct", distinct(transitionTables, "", scope.render("codegen/written_keys#last_age")))
+        SqlTemplate template = blueprint.template();
+        return template.with(
+                        "distinct", distinct(transitionTables, "", template.render("codegen/written_keys#last_age")))
                 .with("batchSize", MirrorCode.BATCH_SIZE)
                 .render("codegen/written_keys#batches");
     }
@@ -44,20 +45,20 @@ record WrittenKeys(Blueprint blueprint, MappedTable table, boolean byRow) {
      * Statements that note the keys for a readmit. A key's first note stands, so those that the statement found come before those
      * that it made.
      */
-    String notes(Event event, UnaryOperator<String> asLoopQuery) {
+    String notes(TriggerEvent event, UnaryOperator<String> asLoopQuery) {
         boolean isRoot = table.equals(blueprint.old().root());
         return Sql.lines(
                 event.transitionTables(),
                 rows -> blueprint
-                        .scope()
+                        .template()
                         .with("batches", asLoopQuery.apply(batches(List.of(rows))))
-                        .with("existing", isRoot && rows.equals(Event.NEW_ROWS) ? "'{}'" : "_noted")
+                        .with("existing", isRoot && rows.equals(TriggerEvent.NEW_ROWS) ? "'{}'" : "_noted")
                         .render("codegen/written_keys#note"));
     }
 
     private String distinct(List<String> transitionTables, String limit, String more) {
         return blueprint
-                .scope()
+                .template()
                 .with(
                         "aged",
                         Sql.each(
@@ -72,7 +73,7 @@ record WrittenKeys(Blueprint blueprint, MappedTable table, boolean byRow) {
     private String ofRows(String transitionTable, String age) {
         String belongs =
                 blueprint.old().has(table.name()) ? "(" + Sql.columns("t.", table.key()) + ") IS NOT NULL" : "true";
-        return new Scope()
+        return new SqlTemplate()
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("age", age)
                 .with("rows", rows(transitionTable))

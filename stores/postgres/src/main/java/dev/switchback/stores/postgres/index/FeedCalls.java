@@ -3,9 +3,9 @@ package dev.switchback.stores.postgres.index;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
 final class FeedCalls {
     static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
 
-    private final Site site;
-    private final Scope scope;
+    private final DatasetShard datasetShard;
+    private final SqlTemplate template;
     private volatile boolean installed;
 
-    FeedCalls(Site site) {
-        this.site = site;
-        this.scope = site.names().scope();
+    FeedCalls(DatasetShard datasetShard) {
+        this.datasetShard = datasetShard;
+        this.template = datasetShard.names().template();
     }
 
     /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema, or this format of it. */
     <T> List<T> ifInstalled(Function<Session, List<T>> query) {
-        try (Session session = site.server().foreground()) {
+        try (Session session = datasetShard.server().foreground()) {
             if (!installed) {
-                if (!FeedFormat.exists(session, site.names())) {
+                if (!FeedFormat.exists(session, datasetShard.names())) {
                     return List.of();
                 }
-                FeedFormat.upgrade(session, site);
+                FeedFormat.upgrade(session, datasetShard);
             }
             installed = true;
             return query.apply(session);
@@ -50,8 +50,8 @@ final class FeedCalls {
 
     /** For calls that clients wait for. */
     <T> List<T> promptly(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().foreground()) {
-            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
+        try (Session session = datasetShard.server().foreground()) {
+            return session.query(template.fill(sql), reader, Parcels.parameters(values));
         }
     }
 
@@ -63,14 +63,14 @@ final class FeedCalls {
     }
 
     private Session patient() {
-        Session session = site.server().background();
+        Session session = datasetShard.server().background();
         session.awaitRepliesFor(REPLY_LIMIT);
         return session;
     }
 
     <T> List<T> patiently(String sql, Session.Row<T> reader, @Nullable Object... values) {
         try (Session session = patient()) {
-            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
+            return session.query(template.fill(sql), reader, Parcels.parameters(values));
         }
     }
 }

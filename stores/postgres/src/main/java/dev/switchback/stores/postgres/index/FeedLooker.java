@@ -10,17 +10,17 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
 import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** Finds out how far each layout of an index has come on one shard, and what stands in the way of its verdict. */
-record FeedLooker(Site site, String index) {
+record FeedLooker(DatasetShard datasetShard, String index) {
 
     private static final Blocker OLD_DISK = Blocker.of(
             "verdict_void",
@@ -63,40 +63,44 @@ record FeedLooker(Site site, String index) {
     }
 
     Seen look() {
-        Scope scope = site.names().scope();
-        try (Session session = site.server().background()) {
-            Optional<LookStart> start = LookStart.of(session, site.names());
+        SqlTemplate template = datasetShard.names().template();
+        try (Session session = datasetShard.server().background()) {
+            Optional<LookStart> start = LookStart.of(session, datasetShard.names());
             Optional<Long> number = start.map(LookStart::number);
-            if (start.isEmpty() || !(start.get().present().feed() || FeedFormat.exists(session, site.names()))) {
+            if (start.isEmpty()
+                    || !(start.get().present().feed() || FeedFormat.exists(session, datasetShard.names()))) {
                 return new Seen(number.orElse(0L), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
             }
-            FeedFormat.upgrade(session, site);
-            session.execute(scope.render("index/feed_rounds#void_if_tampered"));
+            FeedFormat.upgrade(session, datasetShard);
+            session.execute(template.render("index/feed_rounds#void_if_tampered"));
             // The epoch first, so that it is never ahead of the layouts that are reported with it.
-            Epoch epoch = new Epoch(session.number(scope.render("index/feed#applied") + " AND NOT released", index));
+            Epoch epoch = new Epoch(session.number(template.render("index/feed#applied") + " AND NOT released", index));
             String ofLayout = " WHERE layout = l.layout";
             List<Counted> layouts = session.records(
-                    scope.with(
+                    template.with(
                                     "misfits",
                                     Flagged.query(
-                                            site.names().feed() + ".standing_misfits" + ofLayout,
+                                            datasetShard.names().feed() + ".standing_misfits" + ofLayout,
                                             "reason",
-                                            String.join(", ", Keys.parts(site.slicing()))))
+                                            String.join(", ", Keys.parts(datasetShard.slicing()))))
                             .with(
                                     "differences",
-                                    Flagged.query(site.names().feed() + ".differences" + ofLayout, "kind", "label"))
-                            .with("totals", PassCode.ofIndex(scope, "l.layout").totals())
+                                    Flagged.query(
+                                            datasetShard.names().feed() + ".differences" + ofLayout, "kind", "label"))
+                            .with(
+                                    "totals",
+                                    PassCode.ofIndex(template, "l.layout").totals())
                             .render("index/feed#look"),
                     Counted.class,
                     index);
             List<Progress> progress = layouts.stream()
-                    .map(each ->
-                            each.progress(new HiddenDependencies(session, site.names()).ofDocuments(each.layout())))
+                    .map(each -> each.progress(
+                            new HiddenDependencies(session, datasetShard.names()).ofDocuments(each.layout())))
                     .toList();
             return session.query(
-                            scope.fill("SELECT epoch, EXISTS (SELECT FROM ${feed}.truncatable), ")
-                                    + scope.render("shard/shard#replica_lag")
-                                    + scope.fill(" FROM ${state}.state"),
+                            template.fill("SELECT epoch, EXISTS (SELECT FROM ${feed}.truncatable), ")
+                                    + template.render("shard/shard#replica_lag")
+                                    + template.fill(" FROM ${state}.state"),
                             row -> new Seen(
                                     number.orElseThrow(),
                                     epoch,

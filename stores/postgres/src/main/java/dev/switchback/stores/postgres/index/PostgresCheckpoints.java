@@ -5,26 +5,26 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
-import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
-import dev.switchback.stores.postgres.shard.Site;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of feed_checkpoints.sql. */
-record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
+record PostgresCheckpoints(DatasetShard datasetShard, LayoutId layout) implements Checkpoints {
 
     private static final int VERSIONS_AT_ONCE = 20_000;
 
     @Override
     public Optional<Trust> trust() {
         // Searches wait for it.
-        try (Session session = site.server().foreground()) {
-            if (!FeedFormat.exists(session, site.names())) {
+        try (Session session = datasetShard.server().foreground()) {
+            if (!FeedFormat.exists(session, datasetShard.names())) {
                 return Optional.empty();
             }
             return session
@@ -44,8 +44,8 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
 
     @Override
     public Optional<Place> place() {
-        try (Session session = site.server().background()) {
-            return FeedFormat.exists(session, site.names())
+        try (Session session = datasetShard.server().background()) {
+            return FeedFormat.exists(session, datasetShard.names())
                     ? session.records(statement("place"), Place.class, layout.value()).stream()
                             .findFirst()
                     : Optional.empty();
@@ -55,12 +55,12 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     @Override
     public void keep(Place place, long witness) {
         // On shard 0 the witness changes only together with its runs.
-        update("keep", place.horizon(), place.unposted(), site.index() == 0 ? 0 : witness, layout.value());
+        update("keep", place.horizon(), place.unposted(), datasetShard.index() == 0 ? 0 : witness, layout.value());
     }
 
     @Override
     public Optional<Long> door() {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return session.query(statement("door"), row -> row.getLong(1), layout.value()).stream()
                     .findFirst();
         }
@@ -88,9 +88,9 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
 
     @Override
     public List<Feed.Stamp> versionsAfter(@Nullable List<String> key, boolean recent) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return session.query(
-                    site.names().scope().fill("SELECT * FROM ${feed}.versions_after(?, ?::text[], ?, ?)"),
+                    datasetShard.names().template().fill("SELECT * FROM ${feed}.versions_after(?, ?::text[], ?, ?)"),
                     PostgresFeed::stamp,
                     Parcels.parameters(layout.value(), key, VERSIONS_AT_ONCE, recent));
         }
@@ -103,8 +103,8 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
 
     @Override
     public Optional<String> aliasFilter() {
-        try (Session session = site.server().brief()) {
-            return session.hasRelation(site.names().feed() + ".alias_filters")
+        try (Session session = datasetShard.server().brief()) {
+            return session.hasRelation(datasetShard.names().feed() + ".alias_filters")
                     ? session.texts(statement("alias_filter"), layout.value()).stream()
                             .filter(Objects::nonNull)
                             .findFirst()
@@ -115,9 +115,9 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     @Override
     public void keepAliasFilter(@Nullable String filter) {
         if (!aliasFilter().equals(Optional.ofNullable(filter))) {
-            try (Session session = site.server().brief()) {
+            try (Session session = datasetShard.server().brief()) {
                 session.begin("").execute(statement("alias_filters"));
-                new Neighbours(session, site.names()).afterCreatingOurs();
+                new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingOurs();
                 session.texts(statement("keep_alias_filter"), layout.value(), filter);
                 session.commit("");
             }
@@ -125,18 +125,18 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     }
 
     private boolean holds(String name) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return session.isTrue(statement(name), layout.value());
         }
     }
 
     private boolean update(String name, Object... values) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return !session.query(statement(name), _ -> true, values).isEmpty();
         }
     }
 
     private String statement(String name) {
-        return site.names().scope().render("index/feed_checkpoints#" + name);
+        return datasetShard.names().template().render("index/feed_checkpoints#" + name);
     }
 }

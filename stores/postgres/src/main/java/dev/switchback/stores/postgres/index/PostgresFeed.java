@@ -5,11 +5,11 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.StoreException;
@@ -19,19 +19,19 @@ import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.codegen.PassCode;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
-import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -54,13 +54,13 @@ public final class PostgresFeed implements Feed {
 
     private static final Duration STANDBYS_WAIT = Duration.ofSeconds(4);
     private static final String RUN_IF_STANDBYS =
-            new Scope().with("run", ConfirmedReads.RUN).render("index/feed_sources#run_if_standbys");
+            new SqlTemplate().with("run", ConfirmedReads.RUN).render("index/feed_sources#run_if_standbys");
     private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
 
-    private final Site site;
-    private final Pulse pulse;
+    private final DatasetShard datasetShard;
+    private final ChangePoller pulse;
     private final String index;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final PostgresShard shard;
     private final FeedCalls calls;
     private final Map<LayoutId, String> takes = new ConcurrentHashMap<>();
@@ -71,13 +71,13 @@ public final class PostgresFeed implements Feed {
 
     private record Taken(BatchRow row, List<String> unknownPartitions) {}
 
-    public PostgresFeed(Site site, Pulse pulse, String index) {
-        this.site = site;
+    public PostgresFeed(DatasetShard datasetShard, ChangePoller pulse, String index) {
+        this.datasetShard = datasetShard;
         this.pulse = pulse;
         this.index = index;
-        this.scope = site.names().scope();
-        this.calls = new FeedCalls(site);
-        this.shard = new PostgresShard(site);
+        this.template = datasetShard.names().template();
+        this.calls = new FeedCalls(datasetShard);
+        this.shard = new PostgresShard(datasetShard);
     }
 
     static Entry entry(ResultSet row) throws SQLException {
@@ -94,30 +94,30 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public Seen look() {
-        return new FeedLooker(site, index).look();
+        return new FeedLooker(datasetShard, index).look();
     }
 
     @Override
     public Watch watch() {
         return new PostgresWatch(
-                site,
+                datasetShard,
                 pulse,
-                scope.with("index", Sql.literal(index))
-                        .with("versionsName", Sql.literal(site.names().state() + ".versions"))
+                template.with("index", Sql.literal(index))
+                        .with("versionsName", Sql.literal(datasetShard.names().state() + ".versions"))
                         .render("index/feed#glance"));
     }
 
     @Override
     public void apply(IndexOrders orders, LockAttempt attempt) {
-        new FeedInstaller(site).apply(orders, attempt);
+        new FeedInstaller(datasetShard).apply(orders, attempt);
     }
 
     @Override
     public boolean predates(LayoutId layout) {
-        try (Session session = site.server().brief()) {
-            return FeedFormat.exists(session, site.names())
-                    ? session.number(scope.render("index/feed#applied"), index) < layout.value()
-                    : Installed.exists(session, site.names());
+        try (Session session = datasetShard.server().brief()) {
+            return FeedFormat.exists(session, datasetShard.names())
+                    ? session.number(template.render("index/feed#applied"), index) < layout.value()
+                    : Installed.exists(session, datasetShard.names());
         }
     }
 
@@ -133,8 +133,8 @@ public final class PostgresFeed implements Feed {
                 .toArray(String[]::new);
         String take = takes.computeIfAbsent(
                 layout,
-                _ -> Partitions.installed(scope.with("layout", layout)
-                                .with("read", reading(scope, layout, "batch_of_outbox(%s, ?, ?::text[])")))
+                _ -> Partitions.installed(template.with("layout", layout)
+                                .with("read", reading(template, layout, "batch_of_outbox(%s, ?, ?::text[])")))
                         .render("index/feed_sources#take"));
         return batchOf(
                 limit,
@@ -147,7 +147,7 @@ public final class PostgresFeed implements Feed {
                             limit,
                             flat);
                     if (!taken.isEmpty()) {
-                        new PostgresSource(calls, site, layout)
+                        new PostgresSource(calls, datasetShard, layout)
                                 .notePartitions(session, taken.getFirst().unknownPartitions());
                     }
                     return taken.stream().map(Taken::row).toList();
@@ -167,11 +167,11 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public void thin(LayoutId layout) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(FeedCalls.REPLY_LIMIT);
-            session.execute(scope.with("outbox", site.names().feed() + ".outbox")
+            session.execute(template.with("outbox", datasetShard.names().feed() + ".outbox")
                     .with("ofReceiver", "layout = " + layout)
-                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
+                    .with("keyNames", String.join(", ", Keys.parts(datasetShard.slicing())))
                     .render("codegen/upkeep#thin_outbox"));
         }
         compact();
@@ -179,9 +179,9 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public void compact() {
-        try (Session session = site.server().background()) {
-            session.execute(scope.render("index/feed#forget_past_misfits"));
-            session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${feed}.outbox"));
+        try (Session session = datasetShard.server().background()) {
+            session.execute(template.render("index/feed#forget_past_misfits"));
+            session.execute(template.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${feed}.outbox"));
         }
     }
 
@@ -191,7 +191,10 @@ public final class PostgresFeed implements Feed {
         return batchOf(
                 Integer.MAX_VALUE,
                 allowed -> calls.patientlyWithin(
-                        allowed, reading(scope, layout, BATCH_OF_KEYS), PostgresFeed::batchRow, Parcels.parts(keys)));
+                        allowed,
+                        reading(template, layout, BATCH_OF_KEYS),
+                        PostgresFeed::batchRow,
+                        Parcels.parts(keys)));
     }
 
     @Override
@@ -201,7 +204,7 @@ public final class PostgresFeed implements Feed {
                 size,
                 allowed -> calls.patientlyWithin(
                         allowed,
-                        reading(scope, layout, BATCH_OF_RANGE),
+                        reading(template, layout, BATCH_OF_RANGE),
                         PostgresFeed::batchRow,
                         range.from(),
                         range.upto(),
@@ -220,8 +223,8 @@ public final class PostgresFeed implements Feed {
         // A later version ends a misfit. This call may come so late that the record's delete has been collected.
         List<Entry> gone = calls
                 .promptly(
-                        scope.with("keyNames", Keys.partList(site.slicing()))
-                                .with("keyOfK", Sql.columns("k.", Keys.parts(site.slicing())))
+                        template.with("keyNames", Keys.partList(datasetShard.slicing()))
+                                .with("keyOfK", Sql.columns("k.", Keys.parts(datasetShard.slicing())))
                                 .render("index/feed#unversioned"),
                         row -> written.get(row.getInt(1)),
                         parts(written))
@@ -285,17 +288,17 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public List<Ranges.Range> unfinished(LayoutId layout, Ranges.Pass pass) {
-        try (Session session = site.server().background()) {
-            return session.records(PassCode.ofIndex(scope, layout.value()).unfinished(pass), Ranges.Range.class);
+        try (Session session = datasetShard.server().background()) {
+            return session.records(PassCode.ofIndex(template, layout.value()).unfinished(pass), Ranges.Range.class);
         }
     }
 
     @Override
     public boolean advance(
             LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records) {
-        PassCode code = PassCode.ofIndex(scope, layout.value());
+        PassCode code = PassCode.ofIndex(template, layout.value());
         return !calls.patiently(
-                        code.scope()
+                        code.template()
                                 .with("advance", code.advance(pass, "FROM chunk"))
                                 .render("index/feed#advance"),
                         _ -> true,
@@ -310,7 +313,7 @@ public final class PostgresFeed implements Feed {
     @Override
     public Fence fence() {
         return calls
-                .ifInstalled(session -> session.records(scope.render("index/feed#fence"), Fence.class, index))
+                .ifInstalled(session -> session.records(template.render("index/feed#fence"), Fence.class, index))
                 .stream()
                 .findFirst()
                 .orElse(CLOSED);
@@ -320,7 +323,7 @@ public final class PostgresFeed implements Feed {
     public OptionalLong close(Fence seen, Epoch epoch) {
         return calls
                 .promptly(
-                        scope.render("index/feed#close_fence"),
+                        template.render("index/feed#close_fence"),
                         row -> row.getLong(1),
                         epoch.value(),
                         index,
@@ -334,7 +337,7 @@ public final class PostgresFeed implements Feed {
     @Override
     public void open(long turn, Route route) {
         calls.promptly(
-                scope.render("index/feed#open_fence"),
+                template.render("index/feed#open_fence"),
                 _ -> true,
                 route.epoch().value(),
                 route.authority().value(),
@@ -355,33 +358,34 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public Checkpoints checkpoints(LayoutId layout) {
-        return new PostgresCheckpoints(site, layout);
+        return new PostgresCheckpoints(datasetShard, layout);
     }
 
     @Override
     public Suspensions suspensions(LayoutId layout) {
-        return new PostgresSuspensions(calls, site, layout);
+        return new PostgresSuspensions(calls, datasetShard, layout);
     }
 
     @Override
     public Source source(LayoutId layout) {
-        return new PostgresSource(calls, site, layout);
+        return new PostgresSource(calls, datasetShard, layout);
     }
 
     @Override
     public Verification verification(LayoutId layout) {
-        return new PostgresVerification(calls, site, layout);
+        return new PostgresVerification(calls, datasetShard, layout);
     }
 
     @Override
     public void skipCopy(LayoutId layout) {
         divide(layout);
-        calls.patiently(scope.render("index/feed#skip_copy"), _ -> true, layout.value());
+        calls.patiently(template.render("index/feed#skip_copy"), _ -> true, layout.value());
     }
 
     @Override
     public List<List<String>> misfitsAfter(LayoutId layout, @Nullable List<String> key, int most) {
-        return MisfitList.keysAfter(site, site.names().feed() + ".standing_misfits", "layout = " + layout, key, most);
+        return MisfitList.keysAfter(
+                datasetShard, datasetShard.names().feed() + ".standing_misfits", "layout = " + layout, key, most);
     }
 
     @Override
@@ -390,8 +394,8 @@ public final class PostgresFeed implements Feed {
     }
 
     /** The query for one of the calls of feed_batches.sql, in which {@code %s} stands for the layout. */
-    static String reading(Scope scope, LayoutId layout, String call) {
-        return scope.with("layout", layout)
+    static String reading(SqlTemplate template, LayoutId layout, String call) {
+        return template.with("layout", layout)
                 .with("runIfStandbys", RUN_IF_STANDBYS)
                 .with("asked", ReplyLimit.ifThereIsRoom("all_bytes", "asked"))
                 .with("batch", call.formatted(layout))
@@ -404,7 +408,7 @@ public final class PostgresFeed implements Feed {
 
     /** Two spellings of a key, which were read apart, give the same entries. */
     private Batch batchOf(int limit, IntFunction<List<BatchRow>> reading) {
-        List<BatchRow> rows = Room.read(
+        List<BatchRow> rows = ByteBudget.read(
                 reading,
                 all -> all.stream()
                         .map(row -> row.entry().source())
@@ -416,10 +420,11 @@ public final class PostgresFeed implements Feed {
         String run = rows.getFirst().run();
         if (run != null) {
             // No document enters an index while a failover could take its record back.
-            site.server()
+            datasetShard
+                    .server()
                     .standbys()
                     .confirmedReads()
-                    .await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
+                    .await(datasetShard.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
         }
         Map<List<String>, Entry> entries = new LinkedHashMap<>();
         rows.forEach(row -> entries.putIfAbsent(row.entry().key(), row.entry()));

@@ -8,15 +8,15 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.FeedSources;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +24,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of feed_sources.sql. */
-record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements Source {
+record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layout) implements Source {
 
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
@@ -50,9 +50,9 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
 
     @Override
     public Optional<State> look(IndexPlan plan) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(REPLY_LIMIT);
-            return FeedFormat.exists(session, site.names())
+            return FeedFormat.exists(session, datasetShard.names())
                     ? session.records(statement("look"), Seen.class, layout.value()).stream()
                             .findFirst()
                             .map(seen -> judge(session, seen, plan))
@@ -75,7 +75,8 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
 
     private State judge(Session session, Seen seen, IndexPlan plan) {
         boolean stale = seen.fields() == null || seen.has("fields") || seen.has("column");
-        List<Table.Column> read = stale ? Probe.fieldsRead(session, fields(session), plan.document()) : List.of();
+        List<Table.Column> read =
+                stale ? QueryDescriber.fieldsRead(session, fields(session), plan.document()) : List.of();
         String fields = stale ? Sql.list(read, Table.Column::definition) : Objects.requireNonNull(seen.fields());
         boolean readsOtherFields = seen.fields() != null
                 && (!FeedSources.showAlike(fields, seen.fields()) || showsNewWidth(session, read, seen.fields(), plan));
@@ -105,7 +106,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
                 .filter(field -> Keys.valueTypeOf(field) == Slicing.ValueType.INTEGER
                         && !(", " + fieldsBefore + ", ").contains(", " + field.definition() + ", "))
                 .toList();
-        return !retyped.isEmpty() && !Probe.takesAsNumbers(session, fields(session), retyped, plan.document());
+        return !retyped.isEmpty() && !QueryDescriber.takesAsNumbers(session, fields(session), retyped, plan.document());
     }
 
     /** Empty if it cannot have changed a document. */
@@ -136,28 +137,30 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
     }
 
     private @Nullable String obstacle(Session session, Seen seen) {
-        Optional<Blocker> hidden = new HiddenDependencies(session, site.names()).ofDocuments(layout);
+        Optional<Blocker> hidden = new HiddenDependencies(session, datasetShard.names()).ofDocuments(layout);
         if (hidden.isPresent()) {
             return hidden.get().message() + "; replace the function, or rebuild the index without it";
         }
         if (seen.has("disabled")) {
             return "it is still disabled; enable it, or run verify";
         }
-        String ready = session.hasSchema(site.names().move()) ? "ready_in_a_move" : "ready";
+        String ready = session.hasSchema(datasetShard.names().move()) ? "ready_in_a_move" : "ready";
         return session.isTrue(statement(ready)) ? null : "the shard waits for its readmit, or for its new functions";
     }
 
     private List<Table.Column> fields(Session session) {
         // The functions of the release before show records as they hold them.
-        String shown = site.names().code() + ".shown";
+        String shown = datasetShard.names().code() + ".shown";
         return Table.require(
                         session,
-                        session.hasRelation(shown) ? shown : site.names().code() + ".record")
+                        session.hasRelation(shown)
+                                ? shown
+                                : datasetShard.names().code() + ".record")
                 .columns();
     }
 
     private void keep(Seen seen, String fields, Mark mark) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(REPLY_LIMIT);
             session.query(
                     statement("keep"), _ -> true, seen.source(), seen.was(), fields, Json.text(mark), layout.value());
@@ -165,9 +168,9 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
     }
 
     private String statement(String name) {
-        Scope scope = site.names().scope();
-        return scope.with("outdated", scope.render("shard/shard#outdated"))
-                .with("now", scope.render("index/feed_sources#now"))
+        SqlTemplate template = datasetShard.names().template();
+        return template.with("outdated", template.render("shard/shard#outdated"))
+                .with("now", template.render("index/feed_sources#now"))
                 .render("index/feed_sources#" + name);
     }
 }

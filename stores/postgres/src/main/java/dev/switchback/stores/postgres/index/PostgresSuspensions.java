@@ -4,13 +4,13 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** Runs the statements of feed_suspensions.sql. Writers wait for the first two calls. */
-record PostgresSuspensions(FeedCalls calls, Site site, LayoutId layout) implements Suspensions {
+record PostgresSuspensions(FeedCalls calls, DatasetShard datasetShard, LayoutId layout) implements Suspensions {
 
     private static final Duration EMPTYING_LIMIT = Duration.ofMinutes(2);
 
@@ -35,7 +35,7 @@ record PostgresSuspensions(FeedCalls calls, Site site, LayoutId layout) implemen
 
     @Override
     public boolean overflow(long entries) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(EMPTYING_LIMIT);
             return !session.query(statement("overflow"), _ -> true, layout.value(), entries)
                     .isEmpty();
@@ -52,6 +52,6 @@ record PostgresSuspensions(FeedCalls calls, Site site, LayoutId layout) implemen
     }
 
     private String statement(String name) {
-        return site.names().scope().render("index/feed_suspensions#" + name);
+        return datasetShard.names().template().render("index/feed_suspensions#" + name);
     }
 }

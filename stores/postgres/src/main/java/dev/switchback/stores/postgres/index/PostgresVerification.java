@@ -8,30 +8,31 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Calls the functions of feed_rounds.sql. */
-record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) implements Verification {
+record PostgresVerification(FeedCalls calls, DatasetShard datasetShard, LayoutId layout) implements Verification {
 
     private record Disarmed(String table, String arm) {}
 
     @Override
     public void armTriggers(LockAttempt attempt) {
         List<Disarmed> disarmed;
-        try (Session session = site.server().background()) {
-            disarmed = session.records(site.names().scope().render("index/feed_rounds#disarmed"), Disarmed.class);
+        try (Session session = datasetShard.server().background()) {
+            disarmed = session.records(
+                    datasetShard.names().template().render("index/feed_rounds#disarmed"), Disarmed.class);
         }
         List<String> tables = disarmed.stream().map(Disarmed::table).distinct().toList();
         if (!tables.isEmpty()) {
-            site.step(
+            datasetShard.step(
                     tables,
-                    Site.LockMode.WRITERS,
+                    DatasetShard.LockMode.WRITERS,
                     session -> session.begin("")
-                            .commit(site.lock(tables, Site.LockMode.WRITERS, attempt)
+                            .commit(datasetShard.lock(tables, DatasetShard.LockMode.WRITERS, attempt)
                                     + Sql.lines(disarmed, Disarmed::arm)));
         }
     }
@@ -39,13 +40,16 @@ record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) impleme
     @Override
     public void noteLargeDocument() {
         calls.upgradeOnce();
-        calls.promptly(site.names().scope().render("index/feed_rounds#note_large_document"), _ -> true, layout.value());
+        calls.promptly(
+                datasetShard.names().template().render("index/feed_rounds#note_large_document"),
+                _ -> true,
+                layout.value());
     }
 
     @Override
     public boolean hasOnlySmallDocuments() {
         return !calls.patiently(
-                        site.names().scope().render("index/feed_rounds#has_only_small_documents"),
+                        datasetShard.names().template().render("index/feed_rounds#has_only_small_documents"),
                         _ -> true,
                         layout.value())
                 .isEmpty();
@@ -59,8 +63,8 @@ record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) impleme
     @Override
     public Optional<String> basis(long round) {
         return calls
-                .ifInstalled(session ->
-                        session.texts(site.names().scope().render("index/feed_rounds#basis"), layout.value(), round))
+                .ifInstalled(session -> session.texts(
+                        datasetShard.names().template().render("index/feed_rounds#basis"), layout.value(), round))
                 .stream()
                 .findFirst();
     }
@@ -93,7 +97,7 @@ record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) impleme
     @Override
     public void noteDifferences(Map<String, String> differences) {
         calls.patiently(
-                site.names().scope().render("index/feed#note_differences"),
+                datasetShard.names().template().render("index/feed#note_differences"),
                 _ -> true,
                 List.copyOf(differences.keySet()),
                 List.copyOf(differences.values()),

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -21,10 +21,11 @@ import org.postgresql.util.PSQLWarning;
  */
 public final class ConfirmedReads {
     /** An expression that names the server's run. */
-    public static final String RUN = new Scope().render("jdbc/unconfirmed#run").strip();
+    public static final String RUN =
+            new SqlTemplate().render("jdbc/unconfirmed#run").strip();
 
     private static final String NOTICE = "SB203";
-    private static final String CONFIRM = new Scope().with("run", RUN).render("jdbc/unconfirmed#confirm");
+    private static final String CONFIRM = new SqlTemplate().with("run", RUN).render("jdbc/unconfirmed#confirm");
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
     /** The records that were written in about this long cannot be read while a standby is away. */

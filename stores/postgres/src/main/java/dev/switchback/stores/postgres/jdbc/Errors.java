@@ -4,7 +4,7 @@ import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,9 +44,9 @@ public final class Errors {
     private Errors() {}
 
     /** Adds what a PL/pgSQL handler needs to tell whose an error is, and to give its reason with no value in it. */
-    public static Scope addTo(Scope scope) {
-        Scope whose = scope.with("inUsersFunction", scope.render("codegen/layout#in_users_function"));
-        Scope raised = whose.with("raisedByUser", whose.render("codegen/layout#raised_by_user"));
+    public static SqlTemplate addTo(SqlTemplate template) {
+        SqlTemplate whose = template.with("inUsersFunction", template.render("codegen/layout#in_users_function"));
+        SqlTemplate raised = whose.with("raisedByUser", whose.render("codegen/layout#raised_by_user"));
         return raised.with("reasonOfError", raised.render("codegen/layout#reason_of_error"));
     }
 

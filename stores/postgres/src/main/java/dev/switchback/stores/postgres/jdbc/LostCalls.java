@@ -1,6 +1,6 @@
 package dev.switchback.stores.postgres.jdbc;
 
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -89,9 +89,9 @@ public final class LostCalls implements AutoCloseable {
         try (Session other = asking.session()) {
             boolean underWay = wait.session.isPooled()
                     ? other.isTrue(
-                            new Scope().render("jdbc/lost_calls#may_be_under_way"),
+                            new SqlTemplate().render("jdbc/lost_calls#may_be_under_way"),
                             interval.toMillis() * Math.min(wait.looks.get(), DENIALS) / 2)
-                    : other.isTrue(new Scope().render("jdbc/lost_calls#is_under_way"), wait.session.processId());
+                    : other.isTrue(new SqlTemplate().render("jdbc/lost_calls#is_under_way"), wait.session.processId());
             if (underWay) {
                 wait.denials.set(0);
             } else if (wait.denials.incrementAndGet() >= DENIALS && waits.remove(wait.session, wait)) {

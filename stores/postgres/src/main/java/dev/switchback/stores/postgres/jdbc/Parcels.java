@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Parcels {
 
     /** In a statement, stands for a text that came {@link #wrapped}. */
-    public static final String TEXT = new Scope().render("jdbc/parcels#unwrapped");
+    public static final String TEXT = new SqlTemplate().render("jdbc/parcels#unwrapped");
 
     /** In a statement, stands for the parameters that {@link #parameters} makes of one parcel. */
     public static final String ARGUMENT =
@@ -45,7 +45,7 @@ public final class Parcels {
     }
 
     private static String columns(String size) {
-        return new Scope()
+        return new SqlTemplate()
                 .with("size", size)
                 .with("keys", wrapped("(parcel).keys"))
                 .with("records", wrapped("(parcel).records"))
@@ -55,7 +55,7 @@ public final class Parcels {
 
     /** SQL for the text of an array or a record, in a form that reaches the agent whatever its bytes. */
     public static String wrapped(String text) {
-        return new Scope().with("text", text).render("jdbc/parcels#wrapped");
+        return new SqlTemplate().with("text", text).render("jdbc/parcels#wrapped");
     }
 
     public static Parcel read(ResultSet row, int firstColumn) throws SQLException {

@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.jdbc;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +23,23 @@ public record Place(
 
     /** The statement that marks a database which is being given the dataset. */
     public String mark() {
-        return scope().render("jdbc/place#mark");
+        return template().render("jdbc/place#mark");
     }
 
     /** An expression that fails in any other shard's database. */
     String requirement() {
-        return scope().render("jdbc/place#require");
+        return template().render("jdbc/place#require");
     }
 
     /** Fails in another shard's database. False if nothing there says yet that it is this one's. */
     boolean confirm(Session session) {
-        List<Boolean> marked = session.query(scope().render("jdbc/place#is_marked"), row -> row.getBoolean(1));
+        List<Boolean> marked = session.query(template().render("jdbc/place#is_marked"), row -> row.getBoolean(1));
         if (marked.isEmpty()) {
             return false;
         }
         if (!marked.getFirst()) {
-            session.execute(scope().with("mark", mark()).render("jdbc/place#mark_late"));
-            if (!session.isTrue(scope().render("jdbc/place#is_marked"))) {
+            session.execute(template().with("mark", mark()).render("jdbc/place#mark_late"));
+            if (!session.isTrue(template().render("jdbc/place#is_marked"))) {
                 return false;
             }
         }
@@ -55,8 +55,8 @@ public record Place(
         }
     }
 
-    private Scope scope() {
-        return names.scope()
+    private SqlTemplate template() {
+        return names.template()
                 .with("stateName", Sql.literal(names.state()))
                 .with("store", Sql.literal(store.name()))
                 .with("shardName", Sql.literal(store.shardName(shard)))

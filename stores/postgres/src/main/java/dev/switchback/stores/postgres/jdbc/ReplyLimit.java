@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.FairShare;
-import dev.switchback.stores.api.Room;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -38,7 +38,7 @@ public final class ReplyLimit {
 
     /** A query of a function that returns results. Its first parameter is the bytes allowed. */
     public static String query(String call) {
-        return new Scope().with("call", call).with("marker", MARKER).render("jdbc/replies#bounded");
+        return new SqlTemplate().with("call", call).with("marker", MARKER).render("jdbc/replies#bounded");
     }
 
     /** {@code call} takes the bytes allowed. */
@@ -58,9 +58,9 @@ public final class ReplyLimit {
         }
     }
 
-    /** SQL that gives the integer {@code number}, or fails if {@code bytes} are more than its parameter, which is for a {@link Room} to give. */
+    /** SQL that gives the integer {@code number}, or fails if {@code bytes} are more than its parameter, which is for a {@link ByteBudget} to give. */
     public static String ifThereIsRoom(String bytes, String number) {
-        return new Scope()
+        return new SqlTemplate()
                 .with("bytes", bytes)
                 .with("number", number)
                 .with("marker", NO_ROOM)
@@ -72,7 +72,7 @@ public final class ReplyLimit {
         // A function's error may quote anything that a user has written.
         ServerErrorMessage server = failure instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
         if (server != null && server.getWhere() == null && needed.find()) {
-            throw new Room.Exceeded(Long.parseLong(needed.group(1)));
+            throw new ByteBudget.Exceeded(Long.parseLong(needed.group(1)));
         }
     }
 

@@ -7,7 +7,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
-import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
@@ -67,13 +67,13 @@ public final class Server implements AutoCloseable {
     private final SilentSessions silentSessions;
     private final UnclaimedSessions unclaimedSessions;
     private final LostCalls lostCalls;
-    private final Foothold foothold;
+    private final ReservedConnection reservedConnection;
     private final WorkQueue looks;
     private final WorkQueue steps;
     private final Connections connections;
     private final Standbys standbys;
     private final Warming warming;
-    private final Standstill standstill;
+    private final CodeSwapGate codeSwapGate;
     private final AtomicBoolean refusing;
     private final AtomicBoolean sslModeChosen;
     private final Map<Names, Server> byDataset;
@@ -89,7 +89,7 @@ public final class Server implements AutoCloseable {
 
     public Server(String url, PortClaims routers) {
         place = null;
-        standstill = new Standstill();
+        codeSwapGate = new CodeSwapGate();
         byPlace = new ConcurrentHashMap<>();
         connections = new Connections();
         standbys = new Standbys();
@@ -107,12 +107,12 @@ public final class Server implements AutoCloseable {
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         silentSessions = new SilentSessions(this::briefUnconfirmed);
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
-        foothold = new Foothold(courier);
+        reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
     }
 
-    private Server(Server whole, Standstill standstill, @Nullable Place place) {
-        this.standstill = standstill;
+    private Server(Server whole, CodeSwapGate codeSwapGate, @Nullable Place place) {
+        this.codeSwapGate = codeSwapGate;
         this.place = place;
         byPlace = whole.byPlace;
         foreground = whole.foreground;
@@ -124,7 +124,7 @@ public final class Server implements AutoCloseable {
         silentSessions = whole.silentSessions;
         unclaimedSessions = whole.unclaimedSessions;
         lostCalls = whole.lostCalls;
-        foothold = whole.foothold;
+        reservedConnection = whole.reservedConnection;
         looks = whole.looks;
         steps = whole.steps;
         connections = whole.connections;
@@ -137,12 +137,14 @@ public final class Server implements AutoCloseable {
 
     /** The same connections, taken in this dataset's own {@link Turns}. */
     public Server of(Names dataset) {
-        return place != null ? this : byDataset.computeIfAbsent(dataset, _ -> new Server(this, new Standstill(), null));
+        return place != null
+                ? this
+                : byDataset.computeIfAbsent(dataset, _ -> new Server(this, new CodeSwapGate(), null));
     }
 
     /** The dataset's connections, but only those that lead to no other shard's database. */
     public Server at(Place meant) {
-        return byPlace.computeIfAbsent(meant, _ -> new Server(this, standstill(meant.names()), meant));
+        return byPlace.computeIfAbsent(meant, _ -> new Server(this, codeSwapGate(meant.names()), meant));
     }
 
     /** The statement by which a database that is being given the dataset says which shard it is. */
@@ -174,20 +176,21 @@ public final class Server implements AutoCloseable {
         return borrow(courier);
     }
 
-    /** The same, for the calls that held transactions wait for. See {@link Foothold}. */
+    /** The same, for the calls that held transactions wait for. See {@link ReservedConnection}. */
     public Session awaitedCourier() {
-        return standbys.isOwed() || !foothold.isKept()
+        return standbys.isOwed() || !reservedConnection.isKept()
                 ? courier()
-                : foothold.enter(connection -> open(connection, false).afterBreak(connections::broke))
+                : reservedConnection
+                        .enter(connection -> open(connection, false).afterBreak(connections::broke))
                         .orElseGet(this::courier);
     }
 
     public void keepFoothold() {
-        foothold.keep();
+        reservedConnection.keep();
     }
 
     public void noteWritesOnTheirWay() {
-        foothold.noteNeeded();
+        reservedConnection.noteNeeded();
     }
 
     public Session background() {
@@ -222,8 +225,8 @@ public final class Server implements AutoCloseable {
         return warming;
     }
 
-    public Standstill standstill(Names dataset) {
-        return of(dataset).standstill;
+    public CodeSwapGate codeSwapGate(Names dataset) {
+        return of(dataset).codeSwapGate;
     }
 
     /** For a quick question, which must not wait hours for TCP to miss a dead host. */
@@ -463,7 +466,7 @@ public final class Server implements AutoCloseable {
     }
 
     /** To be called again and again, for as long as a step waits for these. */
-    public void noteAwaited(List<Holder> holders) {
+    public void noteAwaited(List<LockHolder> holders) {
         unclaimedSessions.noteAwaited(holders);
     }
 

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.api.Room;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -290,7 +290,7 @@ public final class Session implements AutoCloseable {
             T result = run(sql, call);
             commit("");
             return result;
-        } catch (StoreException | Room.Exceeded e) {
+        } catch (StoreException | ByteBudget.Exceeded e) {
             rollBackAfter(e);
             began = false;
             throw e;
@@ -381,7 +381,7 @@ public final class Session implements AutoCloseable {
         ((Connection) connection.unwrap(PGConnection.class)).abort(Runnable::run);
     }
 
-    /** For a {@link Foothold}, whose connection outlasts this session. */
+    /** For a {@link ReservedConnection}, whose connection outlasts this session. */
     Session keepingItsPlace() {
         keepsItsPlace = true;
         return this;

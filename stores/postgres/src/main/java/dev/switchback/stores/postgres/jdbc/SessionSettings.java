@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -55,7 +55,7 @@ public record SessionSettings(String eachTransaction) {
         String set = "SELECT "
                 + Sql.list(
                         session.query(
-                                new Scope().render("jdbc/session#settings"),
+                                new SqlTemplate().render("jdbc/session#settings"),
                                 row -> new Setting(row.getString(1), row.getString(2))),
                         each -> "pg_catalog.set_config(%s, %s, %s)"
                                 .formatted(Sql.literal(each.name()), Sql.literal(each.value()), pooled));

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +23,8 @@ final class SilentSessions implements AutoCloseable {
     /** A large statement on a slow link looks the same. But a step waits for a lock too briefly to be sure to be seen. */
     private static final int SIGHTINGS_IF_NOBODY_WAITS = 60;
 
-    private static final Scope SCOPE = new Scope().with("waiting", new Scope().render("jdbc/silent#waiting"));
+    private static final SqlTemplate SCOPE =
+            new SqlTemplate().with("waiting", new SqlTemplate().render("jdbc/silent#waiting"));
 
     private final Supplier<Session> sessions;
     private final AtomicBoolean started = new AtomicBoolean();

@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.routing.PortBackends;
-import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +28,8 @@ final class UnclaimedSessions {
     /** Counted in questions and not by a clock, since it may be this agent or the controller that was paused. */
     private static final int SILENCES = 3;
 
-    private static final Scope SCOPE = new Scope().with("atTheGate", new Scope().render("jdbc/unclaimed#at_the_gate"));
+    private static final SqlTemplate SCOPE =
+            new SqlTemplate().with("atTheGate", new SqlTemplate().render("jdbc/unclaimed#at_the_gate"));
 
     private final Supplier<Session> sessions;
     private final PortClaims routers;
@@ -40,7 +41,7 @@ final class UnclaimedSessions {
         this.routers = routers;
     }
 
-    synchronized void noteAwaited(List<Holder> holders) {
+    synchronized void noteAwaited(List<LockHolder> holders) {
         holders.forEach(holder -> awaited.add(holder.transaction()));
         if (!running) {
             running = true;

@@ -24,7 +24,7 @@ public final class Unconfirmed {
     /** For a write of unknown outcome. Unless it is known to have {@code committed}, it may still be waiting for the standbys. */
     public static void note(Server server, Names names, String[] keyParts, boolean committed) {
         try (Session session = server.reading(List.of())) {
-            session.texts(names.scope().render("jdbc/unconfirmed#note"), keyParts, committed);
+            session.texts(names.template().render("jdbc/unconfirmed#note"), keyParts, committed);
         } catch (StoreException e) {
             LoggerFactory.getLogger(Unconfirmed.class).debug("a write of unknown outcome was not noted", e);
         }
@@ -64,7 +64,8 @@ public final class Unconfirmed {
             List<String> notes = session.hasRelation(table) ? session.texts("SELECT id FROM " + table) : List.of();
             if (!notes.isEmpty()) {
                 Standbys.commitAndWait(session);
-                session.texts(names.scope().render("jdbc/unconfirmed#forget"), (Object) notes.toArray(String[]::new));
+                session.texts(
+                        names.template().render("jdbc/unconfirmed#forget"), (Object) notes.toArray(String[]::new));
             }
         }
     }

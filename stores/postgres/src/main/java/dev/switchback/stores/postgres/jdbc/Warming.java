@@ -20,7 +20,7 @@ public final class Warming {
 
     public void courier(Server server, Names names, int link) {
         try (Session session = server.courier()) {
-            session.texts(names.scope().fill("SELECT ${code}.warm_courier(?)"), link);
+            session.texts(names.template().fill("SELECT ${code}.warm_courier(?)"), link);
         } catch (StoreException e) {
             LOG.debug("a courier's session stays cold", e);
         }
@@ -39,7 +39,7 @@ public final class Warming {
     /** One at a time, to leave the processors to the clients. Each stays borrowed, or the pool would lend it again. */
     private static void warm(Supplier<Session> pool, Names names, int link, int sessions) {
         try (Session session = pool.get()) {
-            session.texts(names.scope().fill("SELECT ${code}.warm_traffic(?)"), link);
+            session.texts(names.template().fill("SELECT ${code}.warm_traffic(?)"), link);
             if (sessions > 1 && !session.isPooled()) {
                 warm(pool, names, link, sessions - 1);
             }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns that have been added since the migration began
  * @param rules that the old tables have gained, and that the operator or {@code carried} has taken care of
  * @param carried those of them that a move's new store is given
- * @param record in a move, takes the place of {@link Transplant#record}
- * @param fields and this of {@link Transplant#fields}
+ * @param record in a move, takes the place of {@link MoveSchema#record}
+ * @param fields and this of {@link MoveSchema#fields}
  * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name
  * @param annexes what a group has gained, in order
  */
@@ -122,7 +122,7 @@ public record Alteration(
                 .toList();
     }
 
-    boolean dropsFromNewStore(Transplant.Index index) {
+    boolean dropsFromNewStore(MoveSchema.Index index) {
         return redefinitions.stream()
                 .anyMatch(each -> !each.inOldStore()
                         && each.dropsRule()

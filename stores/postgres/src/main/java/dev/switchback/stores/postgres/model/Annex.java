@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /**
  * The tables and foreign keys that an amendment adds to a group's move. Each part extends the one of its name in the
- * {@link Transplant}.
+ * {@link MoveSchema}.
  *
  * @param objects those that {@code create} makes
  */
@@ -18,7 +18,7 @@ public record Annex(
         String atContract,
         String guardOld,
         String unguardOld,
-        List<Transplant.Sequence> sequences,
+        List<MoveSchema.Sequence> sequences,
         List<PlannedFact> definitions) {
     public Annex {
         wholeRows = new TreeMap<>(wholeRows);

@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.model;
 
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param index built first
  * @param steps each a transaction of its own. They can be begun again from the top.
  */
-public record CarriedRule(Rule rule, Transplant.@Nullable Index index, List<Step> steps) {
+public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step> steps) {
     private static final String PROOF = "proves_not_null";
 
     /** One that {@code scans} needs no strong lock. */
@@ -34,7 +34,7 @@ public record CarriedRule(Rule rule, Transplant.@Nullable Index index, List<Step
         public static Optional<Described> of(Session session, Rule rule) {
             return session
                     .records(
-                            new Scope().render("codegen/amend#describe_rule"),
+                            new SqlTemplate().render("codegen/amend#describe_rule"),
                             Described.class,
                             rule.relation(),
                             rule.kind(),
@@ -53,9 +53,9 @@ public record CarriedRule(Rule rule, Transplant.@Nullable Index index, List<Step
     public static Optional<CarriedRule> of(Rule rule, Described found) {
         String alter = "ALTER TABLE " + rule.relation() + " ";
         String name = Sql.identifier(rule.name());
-        Transplant.Index index = found.indexName() == null
+        MoveSchema.Index index = found.indexName() == null
                 ? null
-                : new Transplant.Index(
+                : new MoveSchema.Index(
                         found.indexName(),
                         Objects.requireNonNull(found.indexDefinition()).replaceFirst("INDEX", "INDEX CONCURRENTLY"));
         List<Step> steps = switch (found.type()) {

@@ -4,8 +4,8 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
@@ -29,7 +29,7 @@ public record Conversions(List<Replacement> replacements) {
     /** What the casts of one table read. */
     public static List<Read> readBy(Session session, Replacement replacement) {
         return session.records(
-                new Scope().render("model/conversions#settings_read"),
+                new SqlTemplate().render("model/conversions#settings_read"),
                 Read.class,
                 replacement.table(),
                 replacement.staged());
@@ -66,7 +66,7 @@ public record Conversions(List<Replacement> replacements) {
         return settings.isEmpty()
                 ? create
                 : withLocalSets(create) + "\n;"
-                        + new Scope()
+                        + new SqlTemplate()
                                 .with("function", function(schema))
                                 .with("settings", Sql.join(" ", settings, name -> "SET " + name + " FROM CURRENT"))
                                 .render("model/conversions#function")

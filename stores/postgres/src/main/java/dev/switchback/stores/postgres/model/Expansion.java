@@ -6,14 +6,14 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
-import dev.switchback.stores.postgres.catalog.Doomed;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,10 +39,10 @@ public record Expansion(
         LayoutId layout,
         List<CatalogChange.Added> objects,
         Map<String, List<String>> recordKeys,
-        List<Doomed> addedColumns,
+        List<DropTarget> addedColumns,
         List<ForeignKey> heldBack,
         List<String> unvacuumed,
-        List<Doomed> doomed,
+        List<DropTarget> doomed,
         List<String> strayChecks,
         List<Replacement> replacements) {
     /** The first release stored no {@code replacements}. */
@@ -84,8 +84,8 @@ public record Expansion(
     public static Expansion run(
             Session session, Layout old, Plan plan, LayoutId layout, String lock, Runnable whenCreated) {
         requireNewNames(session, old, plan);
-        List<Doomed> addedColumns = addToOld(session, old, plan, lock);
-        List<Doomed> doomed = Doomed.of(session, old, plan);
+        List<DropTarget> addedColumns = addToOld(session, old, plan, lock);
+        List<DropTarget> doomed = DropTarget.of(session, old, plan);
         List<String> strayChecks = strayChecks(session, old, doomed);
         Staging staging = Staging.of(session, old, plan);
         CatalogChange created = create(session, lock, staging.around(plan.create()));
@@ -160,7 +160,7 @@ public record Expansion(
                         "unsupported_table",
                         "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
                         "make it INITIALLY IMMEDIATE"));
-        session.texts(new Scope().render("codegen/partitions#own_rules"), table.name())
+        session.texts(new SqlTemplate().render("codegen/partitions#own_rules"), table.name())
                 .forEach(rule -> refusals.add(
                         "unsupported_table",
                         "the constraint " + rule + " is a foreign key or is checked at commit",
@@ -204,7 +204,7 @@ public record Expansion(
     }
 
     /** What contract drops with nothing to take its name. */
-    public List<Doomed> dropped() {
+    public List<DropTarget> dropped() {
         return doomed.stream().filter(each -> !replaces(each.table())).toList();
     }
 
@@ -216,7 +216,7 @@ public record Expansion(
         return List.copyOf(recordKeys.keySet());
     }
 
-    private static List<Doomed> addToOld(Session session, Layout old, Plan plan, String lock) {
+    private static List<DropTarget> addToOld(Session session, Layout old, Plan plan, String lock) {
         if (plan.addToOld() == null) {
             return List.of();
         }
@@ -240,7 +240,7 @@ public record Expansion(
         change.columns().stream()
                 .filter(column -> !tables.contains(column.table()))
                 .forEach(column -> refusals.add("alters_existing", "from.add changes " + column.table(), next));
-        for (Doomed added : change.columns()) {
+        for (DropTarget added : change.columns()) {
             Table.Column column = Table.require(session, added.table()).column(Objects.requireNonNull(added.column()));
             if (column.notNull() && column.defaultValue() == null && !column.generated()) {
                 refusals.add(
@@ -253,7 +253,7 @@ public record Expansion(
         return change.columns();
     }
 
-    private static List<String> strayChecks(Session session, Layout old, List<Doomed> doomed) {
+    private static List<String> strayChecks(Session session, Layout old, List<DropTarget> doomed) {
         List<String> checks = new ArrayList<>();
         for (TableSpec spec : old.tables()) {
             Table table = Table.require(session, spec.name());
@@ -276,9 +276,9 @@ public record Expansion(
         return strayChecks.isEmpty() ? "false" : String.join(" OR ", strayChecks);
     }
 
-    /** The statements that drop what {@code create} made, or else put it on the {@link Shelf}. They never cascade. */
+    /** The statements that drop what {@code create} made, or else put it on the {@link DeferredDrops}. They never cascade. */
     public static String remove(List<CatalogChange.Added> objects) {
-        return Shelf.dropObjects(
+        return DeferredDrops.dropObjects(
                 drop(objects),
                 objects.stream()
                         .sorted(Comparator.comparing(object -> DROP_ORDER.getOrDefault(object.type(), 0)))
@@ -299,7 +299,7 @@ public record Expansion(
                                         + object.identity()))
                 .toList();
         return "DO "
-                + Sql.literal(new Scope()
+                + Sql.literal(new SqlTemplate()
                         .with("statements", Sql.textArray(statements))
                         .render("catalog/catalog#drop_in_any_order"))
                 + ";";

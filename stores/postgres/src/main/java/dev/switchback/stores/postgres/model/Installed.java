@@ -37,7 +37,7 @@ public record Installed(
             return Optional.empty();
         }
         requireKnownFormat(session, names);
-        return Optional.of(session.records(names.scope().render("shard/shard#installed"), Installed.class)
+        return Optional.of(session.records(names.template().render("shard/shard#installed"), Installed.class)
                 .getFirst());
     }
 

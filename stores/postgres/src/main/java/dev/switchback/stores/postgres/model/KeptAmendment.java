@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeptAmendment(Amendment amendment, Layout layout) {
 
-    /** To follow {@link Stamp#statements}. */
+    /** To follow {@link CodeVersion#statements}. */
     public static String statement(@Nullable Move move, Names names) {
         if (move == null || move.amendment() == null) {
             return "";
@@ -28,11 +28,11 @@ public record KeptAmendment(Amendment amendment, Layout layout) {
 
     /** The one that the controllers have lost, if it left the records and their mapping as the controllers know them. */
     public static Optional<Amendment> toTakeBack(Session session, Names names, Layout next, @Nullable Amendment known) {
-        return session.texts(names.scope().render("codegen/amend#kept"), holder(names)).stream()
+        return session.texts(names.template().render("codegen/amend#kept"), holder(names)).stream()
                 .map(text -> Json.read(text, KeptAmendment.class))
                 .filter(kept -> kept.layout().withId(next.id()).equals(next))
                 .map(KeptAmendment::amendment)
-                .filter(lost -> lost.number() > Stamp.numberOf(known)
+                .filter(lost -> lost.number() > CodeVersion.numberOf(known)
                         && Alteration.of(lost)
                                 .columns()
                                 .equals(Alteration.of(known).columns()))

@@ -23,7 +23,7 @@ public record LateRule(String table, String name, String definition, String stat
     private static final Pattern CHECK = Pattern.compile("(?s) CHECK (\\(.*\\))[^)]*");
     private static final Pattern NOT_NULL = Pattern.compile("(?s) NOT NULL (%s) .*".formatted(NAME));
 
-    public static List<LateRule> of(Transplant transplant) {
+    public static List<LateRule> of(MoveSchema transplant) {
         return in(transplant.atContract());
     }
 

@@ -47,8 +47,8 @@ public record Move(
         return Math.max(transplant().leastEpoch(), amended == null ? 0 : amended.value());
     }
 
-    public Transplant transplant() {
-        Transplant planned = Transplant.of(design.structures());
+    public MoveSchema transplant() {
+        MoveSchema planned = MoveSchema.of(design.structures());
         return amendment == null ? planned : planned.amended(Alteration.of(amendment));
     }
 

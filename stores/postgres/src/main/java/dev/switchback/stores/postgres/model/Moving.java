@@ -26,8 +26,8 @@ public record Moving(
         String strays,
         @Nullable String annexed) {
     /** As far as the move's end needs it. */
-    public Transplant transplant() {
-        return Transplant.of(annexed == null ? structures : annexed);
+    public MoveSchema transplant() {
+        return MoveSchema.of(annexed == null ? structures : annexed);
     }
 
     public static Optional<Moving> read(Session session, Names names) {

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.model;
 
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,7 @@ public record Redefinition(
         if (!makesEnum() || !earlier.makesEnum()) {
             return this;
         }
-        String block = new Scope()
+        String block = new SqlTemplate()
                 .with("type", Sql.literal(key.holder()))
                 .with("earlier", Sql.literal(Objects.requireNonNull(earlier.definition)))
                 .with("wanted", Sql.literal(Objects.requireNonNull(definition)))

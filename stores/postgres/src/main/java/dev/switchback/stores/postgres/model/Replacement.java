@@ -5,8 +5,8 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 
@@ -19,9 +19,9 @@ import java.util.Objects;
  * @param converted the columns whose casts are {@link Conversions}
  */
 public record Replacement(String table, String staged, List<Part> parts, List<String> converted) {
-    public static final Scope SCOPE = Definitions.scope()
-            .with("pair", new Scope().render("shard/replace#pair"))
-            .with("reach", Definitions.scope().render("shard/replace#reach"));
+    public static final SqlTemplate SCOPE = Definitions.template()
+            .with("pair", new SqlTemplate().render("shard/replace#pair"))
+            .with("reach", Definitions.template().render("shard/replace#reach"));
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     public record Part(String label, String definition, boolean arbiter) {
@@ -64,8 +64,8 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
     }
 
     /** The answers of a template in replace.sql that compares the two tables. */
-    public List<String> ask(Session session, String template) {
-        return session.texts(SCOPE.render("shard/replace#" + template), table, staged);
+    public List<String> ask(Session session, String section) {
+        return session.texts(SCOPE.render("shard/replace#" + section), table, staged);
     }
 
     /** Statements that give the new table the old one's owner, settings and grants, and no policies. */

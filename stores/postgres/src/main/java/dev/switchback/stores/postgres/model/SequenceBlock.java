@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.model;
 
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public record SequenceBlock(
         long step,
         int shards,
         boolean interleaved,
-        Transplant.Sequence afterRemoval) {
+        MoveSchema.Sequence afterRemoval) {
     private static final long USUAL_GAP = 1_000_000_000;
     private static final long FEWEST_VALUES = 1_000;
 
@@ -88,8 +88,8 @@ public record SequenceBlock(
                 newShards,
                 interleaved,
                 inRanges
-                        ? new Transplant.Sequence(name, highestPosition(states), limit, false, start)
-                        : new Transplant.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
+                        ? new MoveSchema.Sequence(name, highestPosition(states), limit, false, start)
+                        : new MoveSchema.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
     }
 
     /** Whether the old shards' values differ modulo the increment, so that they stay apart when all of them jump. */
@@ -137,7 +137,7 @@ public record SequenceBlock(
     }
 
     private static String setMax(String name, String ifMaxIs, long max) {
-        return new Scope()
+        return new SqlTemplate()
                 .with("name", name)
                 .with("literal", Sql.literal(name))
                 .with("condition", ifMaxIs)

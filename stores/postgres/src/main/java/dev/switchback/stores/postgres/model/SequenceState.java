@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +45,7 @@ public record SequenceState(String name, Options options, Span span, long taken,
             @Nullable Long holds) {
         /** Needs an empty search path. */
         public static List<Draw> all(Session session) {
-            return session.records(scope().render("plan/sequences#draws"), Draw.class);
+            return session.records(template().render("plan/sequences#draws"), Draw.class);
         }
 
         public boolean isPlainlyOf(String name) {
@@ -54,7 +54,7 @@ public record SequenceState(String name, Options options, Span span, long taken,
     }
 
     public static SequenceState read(Session session, Names names, String name, List<Draw> draws, Mapping old) {
-        Options options = session.records(new Scope().render("plan/survey#sequence"), Options.class, name)
+        Options options = session.records(new SqlTemplate().render("plan/survey#sequence"), Options.class, name)
                 .getFirst();
         if (!options.ours()) {
             throw ProblemException.refused(
@@ -74,7 +74,7 @@ public record SequenceState(String name, Options options, Span span, long taken,
                     ("SELECT max(%1$s) FROM %2$s " + stretch).formatted(Sql.identifier(feed.column()), feed.table())));
         }
         Span span = session.plainQuery(
-                        new Scope()
+                        new SqlTemplate()
                                 .with("name", name)
                                 .with("values", String.join(" UNION ALL ", values))
                                 .render("plan/survey#span"),
@@ -97,8 +97,8 @@ public record SequenceState(String name, Options options, Span span, long taken,
     /** A column that takes its values. One that is not {@code fed} only refers to them. */
     public record Holder(String relation, String name, boolean fed) {
         /** For a query that begins with {@code holders}, and whose parameter is a list of these. */
-        public static Scope scope() {
-            return withHolds().with("holders", new Scope().render("plan/survey#holders"));
+        public static SqlTemplate template() {
+            return withHolds().with("holders", new SqlTemplate().render("plan/survey#holders"));
         }
 
         /** A record key refers to the old root's, with or without a foreign key. */
@@ -135,16 +135,16 @@ public record SequenceState(String name, Options options, Span span, long taken,
 
     private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
         return session.records(
-                Holder.scope().render("plan/survey#widths"), Width.class, Json.text(Holder.in(old, feeds)));
+                Holder.template().render("plan/survey#widths"), Width.class, Json.text(Holder.in(old, feeds)));
     }
 
     /** For sequences.sql. */
-    public static Scope scope() {
-        Scope scope = withHolds().with("assignment", new Scope().render("plan/sequences#assignment"));
-        return scope.with("drawn", scope.render("plan/sequences#drawn"));
+    public static SqlTemplate template() {
+        SqlTemplate template = withHolds().with("assignment", new SqlTemplate().render("plan/sequences#assignment"));
+        return template.with("drawn", template.render("plan/sequences#drawn"));
     }
 
-    private static Scope withHolds() {
-        return new Scope().with("holds", new Scope().render("plan/survey#holds"));
+    private static SqlTemplate withHolds() {
+        return new SqlTemplate().with("holds", new SqlTemplate().render("plan/survey#holds"));
     }
 }

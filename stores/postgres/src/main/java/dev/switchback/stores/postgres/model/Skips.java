@@ -4,8 +4,8 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,11 +16,14 @@ public record Skips(Names names) {
     record Skip(long cap, long given, long max) {}
 
     /** The statements with which an old shard leaves a move that has been removed. */
-    public String atRemoval(Transplant transplant) {
+    public String atRemoval(MoveSchema transplant) {
         List<String> sequences = transplant.sequenceNames();
-        Scope scope = scope().with("sequences", Sql.textArray(sequences));
+        SqlTemplate template = template().with("sequences", Sql.textArray(sequences));
         return String.join(
-                "\n", scope.render("model/skips#note_caps"), transplant.unguardOld(), scope.render("model/skips#keep"));
+                "\n",
+                template.render("model/skips#note_caps"),
+                transplant.unguardOld(),
+                template.render("model/skips#keep"));
     }
 
     /** Nobody watches the sequences once the dataset is released, so they step over now. */
@@ -35,7 +38,7 @@ public record Skips(Names names) {
 
     Optional<Skip> of(Session session, String sequence) {
         return exist(session)
-                ? session.records(scope().render("model/skips#find"), Skip.class, sequence).stream()
+                ? session.records(template().render("model/skips#find"), Skip.class, sequence).stream()
                         .findFirst()
                 : Optional.empty();
     }
@@ -43,11 +46,11 @@ public record Skips(Names names) {
     public void stepOverIfDue(Server server) {
         try (Session session = server.background()) {
             List<String> patience =
-                    exist(session) ? session.texts(scope().render("model/skips#patience_millis")) : List.of();
+                    exist(session) ? session.texts(template().render("model/skips#patience_millis")) : List.of();
             if (!patience.isEmpty()) {
                 session.begin("")
                         .commit("SET LOCAL lock_timeout = " + patience.getFirst() + ";"
-                                + end(scope().get("isDue"), true));
+                                + end(template().get("isDue"), true));
             }
         } catch (StoreException e) {
             // The next look tries again.
@@ -59,7 +62,7 @@ public record Skips(Names names) {
 
     /** Whether a sequence has yet to reach one, which it does with no change of the catalog. */
     public boolean areAhead(Session session) {
-        return exist(session) && session.isTrue(names.scope().fill("SELECT EXISTS (SELECT FROM ${state}.skips)"));
+        return exist(session) && session.isTrue(names.template().fill("SELECT EXISTS (SELECT FROM ${state}.skips)"));
     }
 
     private boolean exist(Session session) {
@@ -67,15 +70,15 @@ public record Skips(Names names) {
     }
 
     private String end(String which, boolean jumps) {
-        return "\n" + scope().with("ends", which).with("jumps", jumps).render("model/skips#end");
+        return "\n" + template().with("ends", which).with("jumps", jumps).render("model/skips#end");
     }
 
-    private Scope scope() {
-        Scope scope = names.scope();
-        return scope.with("skipsName", Sql.literal(names.state() + ".skips"))
-                .with("sequenceOfK", scope.render("model/skips#sequence_of_k"))
-                .with("typeMax", scope.render("model/skips#type_max"))
-                .with("isDue", scope.render("model/skips#is_due"))
-                .with("advance", scope.render("model/skips#advance"));
+    private SqlTemplate template() {
+        SqlTemplate template = names.template();
+        return template.with("skipsName", Sql.literal(names.state() + ".skips"))
+                .with("sequenceOfK", template.render("model/skips#sequence_of_k"))
+                .with("typeMax", template.render("model/skips#type_max"))
+                .with("isDue", template.render("model/skips#is_due"))
+                .with("advance", template.render("model/skips#advance"));
     }
 }

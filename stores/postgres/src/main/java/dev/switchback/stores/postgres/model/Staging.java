@@ -11,8 +11,8 @@ import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,8 +56,8 @@ public record Staging(Session session, String schema, List<Replacement> replacem
         if (replacements.isEmpty() || create == null) {
             return create;
         }
-        return scope().with(
-                        "path", Sql.literal(session.texts("SHOW search_path").getFirst()))
+        return template()
+                .with("path", Sql.literal(session.texts("SHOW search_path").getFirst()))
                 .with("create", Conversions.keepingSettings(session, schema, create))
                 .with("clear", clear())
                 .render("shard/replace#create");
@@ -65,7 +65,8 @@ public record Staging(Session session, String schema, List<Replacement> replacem
 
     /** Statements that leave nothing here but the waiting tables. */
     public String clear() {
-        return scope().with(
+        return template()
+                .with(
                         "staged",
                         Sql.textArray(
                                 replacements.stream().map(Replacement::staged).toList()))
@@ -192,7 +193,7 @@ public record Staging(Session session, String schema, List<Replacement> replacem
                                 + column.collate() + " AS " + column.quoted());
     }
 
-    private Scope scope() {
-        return new Scope().with("staging", schema).with("stagingName", Sql.literal(schema));
+    private SqlTemplate template() {
+        return new SqlTemplate().with("staging", schema).with("stagingName", Sql.literal(schema));
     }
 }

@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.model;
 
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /**
@@ -49,13 +49,13 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
     }
 
     /** Traffic goes on until the transaction's last statements, so a step must lock no table that it uses. */
-    public void upgrade(Session session, Scope scope) {
+    public void upgrade(Session session, SqlTemplate template) {
         List<String> steps = upgrades.stream()
                 .skip(format(session) - FIRST_FORMAT)
                 .flatMap(List::stream)
                 .toList();
         if (!steps.isEmpty()) {
-            session.execute(Sql.lines(steps, step -> scope.render("schema/" + step)) + "\nUPDATE " + name + "."
+            session.execute(Sql.lines(steps, step -> template.render("schema/" + step)) + "\nUPDATE " + name + "."
                     + formatTable + " SET format = " + currentFormat());
         }
     }

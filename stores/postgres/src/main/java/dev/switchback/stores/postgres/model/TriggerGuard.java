@@ -3,8 +3,8 @@ package dev.switchback.stores.postgres.model;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.SqlText;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /**
@@ -16,10 +16,10 @@ import java.util.List;
 public record TriggerGuard(List<Attachment> triggers) {
     /** As the server prints the condition. */
     public static final String AS_PRINTED =
-            "(current_setting(" + Sql.literal(Transplant.LANDING) + "::text, true) IS DISTINCT FROM 'on'::text)";
+            "(current_setting(" + Sql.literal(MoveSchema.LANDING) + "::text, true) IS DISTINCT FROM 'on'::text)";
 
     private static final String NOT_LANDING =
-            "current_setting(" + Sql.literal(Transplant.LANDING) + ", true) IS DISTINCT FROM 'on'";
+            "current_setting(" + Sql.literal(MoveSchema.LANDING) + ", true) IS DISTINCT FROM 'on'";
     private static final String WHEN = " WHEN ";
 
     /** Of the triggers on a layout's tables. */
@@ -38,7 +38,7 @@ public record TriggerGuard(List<Attachment> triggers) {
     public String restore() {
         return Sql.lines(
                 triggers,
-                trigger -> new Scope()
+                trigger -> new SqlTemplate()
                         .with("table", Sql.literal(trigger.relation()))
                         .with("name", Sql.literal(trigger.name()))
                         .with("statements", replace(trigger, trigger.sql()))

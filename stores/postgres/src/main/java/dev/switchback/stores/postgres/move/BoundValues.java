@@ -8,7 +8,7 @@ import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 
@@ -59,7 +59,7 @@ public record BoundValues(Session session) {
                 refusals.add(CODE, bound.harm(), bound.wayOn());
             }
         }
-        if (session.isTrue(new Scope().render("move/bound_values#any_large_object"))) {
+        if (session.isTrue(new SqlTemplate().render("move/bound_values#any_large_object"))) {
             remarks.warn(
                     "not_carried",
                     "the old database has large objects, and they stay there",
@@ -87,12 +87,12 @@ public record BoundValues(Session session) {
 
     private List<Bound> in(List<String> tables) {
         Object names = tables.toArray(String[]::new);
-        return session.records(new Scope().render("move/bound_values#columns"), Bound.class, names);
+        return session.records(new SqlTemplate().render("move/bound_values#columns"), Bound.class, names);
     }
 
     private void refuseNumbersOfLargeObjects(MappedTable table, Refusals refusals) {
         for (Table.Column column : table.stored()) {
-            String query = new Scope()
+            String query = new SqlTemplate()
                     .with("table", table.name())
                     .with("column", column.quoted())
                     .render("move/bound_values#names_large_objects");

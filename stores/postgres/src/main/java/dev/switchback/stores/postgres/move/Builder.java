@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +52,7 @@ public final class Builder {
     }
 
     private static boolean lock(Session holder, Names names) {
-        return holder.begin("").isTrue(names.scope().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"));
+        return holder.begin("").isTrue(names.template().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"));
     }
 
     /**
@@ -65,8 +65,8 @@ public final class Builder {
             while (!ended.await(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS)) {
                 if (holder.isTrue(IS_AWAITED)) {
                     holder.renew(
-                            names.scope().fill("SELECT pg_advisory_lock(${buildLock})"),
-                            names.scope()
+                            names.template().fill("SELECT pg_advisory_lock(${buildLock})"),
+                            names.template()
                                     .fill(
                                             "SELECT pg_advisory_xact_lock(${buildLock}), pg_advisory_unlock(${buildLock})"));
                 }
@@ -82,7 +82,7 @@ public final class Builder {
      * Concurrently, because every acknowledgement waits for this store. A build that was cut short leaves an invalid index, which
      * is dropped under another name, so that a late drop cannot hit the one that the next builder has made.
      */
-    public static void build(Session session, Transplant.Index index) {
+    public static void build(Session session, MoveSchema.Index index) {
         // It may be of a partition that has gone.
         if (isValid(session, index).contains(true)
                 || !SqlText.alteredTables(index.create()).stream().allMatch(session::hasRelation)) {
@@ -111,7 +111,7 @@ public final class Builder {
     }
 
     /** Empty if there is no such index. */
-    private static List<Boolean> isValid(Session session, Transplant.Index index) {
+    private static List<Boolean> isValid(Session session, MoveSchema.Index index) {
         return session.query(
                 "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass(?)",
                 row -> row.getBoolean(1),

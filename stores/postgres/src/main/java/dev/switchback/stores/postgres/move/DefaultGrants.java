@@ -6,10 +6,10 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -57,14 +57,14 @@ record DefaultGrants(Session session, Names names, Move move) {
         if (move.isOld()) {
             return Optional.empty();
         }
-        Transplant design = move.transplant();
+        MoveSchema design = move.transplant();
         if (design.demands() != null) {
             return Optional.empty();
         }
         List<Set<String>> granted = grants(design);
         List<Set<String>> creations = creations(design);
         List<String> extra = session
-                .records(new Scope().render("move/default_grants"), Right.class, (Object)
+                .records(new SqlTemplate().render("move/default_grants"), Right.class, (Object)
                         design.withSequences(Installed.require(session, names).tables())
                                 .toArray(String[]::new))
                 .stream()
@@ -83,7 +83,7 @@ record DefaultGrants(Session session, Names names, Move move) {
     }
 
     /** The words of each GRANT that the new store has been given. */
-    private List<Set<String>> grants(Transplant design) {
+    private List<Set<String>> grants(MoveSchema design) {
         Stream<String> amended = Alteration.of(move.amendment()).redefinitions().stream()
                 .filter(each -> each.key().kind().equals("rights for"))
                 .map(each -> Objects.toString(each.definition(), ""));
@@ -96,7 +96,7 @@ record DefaultGrants(Session session, Names names, Move move) {
     }
 
     /** The words of each CREATE of the design, as far as the name. */
-    private static List<Set<String>> creations(Transplant design) {
+    private static List<Set<String>> creations(MoveSchema design) {
         return SqlText.statements(design.create()).stream()
                 .filter(statement -> statement.getFirst().text().equalsIgnoreCase("CREATE"))
                 .map(statement -> statement.stream()

@@ -5,8 +5,8 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.codegen.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param others the shards of the store that is about to be cleared
  */
-public record LastWrites(Site survivor, List<Site> others) {
+public record LastWrites(DatasetShard survivor, List<DatasetShard> others) {
     private static final String STATEMENTS = "move/move_last_writes#";
     private static final int PLACES_AT_ONCE = 5_000;
 
@@ -32,8 +32,9 @@ public record LastWrites(Site survivor, List<Site> others) {
             return;
         }
         try (Session session = survivor.server().background()) {
-            session.begin("").execute(scope().render(STATEMENTS + "claim"));
-            List<Behind> links = session.records(scope().render(STATEMENTS + "behind"), Behind.class, aloneAt.value());
+            session.begin("").execute(template().render(STATEMENTS + "claim"));
+            List<Behind> links =
+                    session.records(template().render(STATEMENTS + "behind"), Behind.class, aloneAt.value());
             if (!links.isEmpty()
                     && links.stream()
                             .allMatch(link -> sourceFor(link)
@@ -49,9 +50,10 @@ public record LastWrites(Site survivor, List<Site> others) {
         }
     }
 
-    private boolean canTakePart(Site site) {
-        try (Session session = site.server().brief()) {
-            return session.isTrue(CommitCode.addTo(scope(), site.names()).render(STATEMENTS + "can_take_part"));
+    private boolean canTakePart(DatasetShard datasetShard) {
+        try (Session session = datasetShard.server().brief()) {
+            return session.isTrue(
+                    CommitCode.addTo(template(), datasetShard.names()).render(STATEMENTS + "can_take_part"));
         }
     }
 
@@ -83,10 +85,10 @@ public record LastWrites(Site survivor, List<Site> others) {
         }
         int link = source.calls().link();
         List<String> sequences = source.calls()
-                .call(scope().render(STATEMENTS + "sequences"), Parcels::key, link)
+                .call(template().render(STATEMENTS + "sequences"), Parcels::key, link)
                 .getFirst();
         return session.isTrue(
-                scope().fill("SELECT ${code}.end_last_writes(?, ?, ?::text::bigint[], ?::text::bigint[])"),
+                template().fill("SELECT ${code}.end_last_writes(?, ?, ?::text::bigint[], ?::text::bigint[])"),
                 link,
                 aloneAt.value(),
                 sequences.getFirst(),
@@ -96,7 +98,7 @@ public record LastWrites(Site survivor, List<Site> others) {
     /** Says how many parcels had a record that was refused. */
     private int send(Session session, Source source) {
         LinkCalls calls = source.calls();
-        String store = scope().fill("SELECT ${code}.store_last_writes(?, " + Parcels.ARGUMENT + ")");
+        String store = template().fill("SELECT ${code}.store_last_writes(?, " + Parcels.ARGUMENT + ")");
         int refused = 0;
         List<Change> page = changesAfter(calls, source.place());
         while (!page.isEmpty()) {
@@ -121,7 +123,7 @@ public record LastWrites(Site survivor, List<Site> others) {
                 PLACES_AT_ONCE);
     }
 
-    private Scope scope() {
-        return survivor.names().scope();
+    private SqlTemplate template() {
+        return survivor.names().template();
     }
 }

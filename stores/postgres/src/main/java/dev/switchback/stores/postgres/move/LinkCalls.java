@@ -1,14 +1,14 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.Room;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a move's functions for one link, on the sessions for background work. */
-record LinkCalls(Site site, int link) {
+record LinkCalls(DatasetShard datasetShard, int link) {
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
     private static final String COLUMNS = Parcels.columnsIfThereIsRoom("''");
     private static final int RECORDS_AT_ONCE = 500;
@@ -43,20 +43,20 @@ record LinkCalls(Site site, int link) {
     /** Gives the function its {@code arguments}, and then as many of the keys as fill a parcel. */
     Ranges.Packed packFirst(String function, String arguments, List<List<String>> keys) {
         List<List<String>> some = keys.subList(0, Math.min(keys.size(), RECORDS_AT_ONCE));
-        Scope scope = new Scope()
-                .with("code", site.names().code())
+        SqlTemplate template = new SqlTemplate()
+                .with("code", datasetShard.names().code())
                 .with("columns", COLUMNS)
                 .with("function", function)
                 .with("arguments", arguments)
                 .with("keyWidth", keys.getFirst().size());
         Function<String, Ranges.Packed> packing = counted -> read(
-                scope.with("counted", counted).render("move/move_ranges#pack_first"),
+                template.with("counted", counted).render("move/move_ranges#pack_first"),
                 row -> new Ranges.Packed(some.subList(0, row.getInt(1)), Parcels.read(row, 2)),
                 Ranges.Packed::parcel,
                 Parcels.parts(some));
         return Errors.unlessUndefined(
                 true,
-                () -> packing.apply(scope.fill("${code}.keys_in_a_parcel(parts)")),
+                () -> packing.apply(template.fill("${code}.keys_in_a_parcel(parts)")),
                 () -> packing.apply("coalesce(" + some.size() + ")"));
     }
 
@@ -78,7 +78,7 @@ record LinkCalls(Site site, int link) {
 
     /** It holds no connection while it waits for room. */
     private <T> T read(String sql, Session.Row<T> reader, Function<T, Parcel> parcelOf, @Nullable Object... values) {
-        return Room.read(
+        return ByteBudget.read(
                 allowed -> {
                     try (Session session = session()) {
                         return session.queryWithin(allowed, inCode(sql), reader, Parcels.parameters(values))
@@ -89,7 +89,7 @@ record LinkCalls(Site site, int link) {
     }
 
     private String inCode(String sql) {
-        return new Scope().with("code", site.names().code()).fill(sql);
+        return new SqlTemplate().with("code", datasetShard.names().code()).fill(sql);
     }
 
     boolean ask(String function, @Nullable Object... values) {
@@ -101,7 +101,7 @@ record LinkCalls(Site site, int link) {
         call("SELECT ${code}." + function, _ -> true, values);
     }
 
-    void write(Ending ending, String function, @Nullable Object... values) {
+    void write(CommitMode ending, String function, @Nullable Object... values) {
         try (Session session = session()) {
             ending.of(session, () -> session.texts(inCode("SELECT ${code}." + function), Parcels.parameters(values)));
         }
@@ -114,7 +114,7 @@ record LinkCalls(Site site, int link) {
     }
 
     Session session() {
-        Session session = site.server().background();
+        Session session = datasetShard.server().background();
         session.awaitRepliesFor(REPLY_LIMIT);
         return session;
     }

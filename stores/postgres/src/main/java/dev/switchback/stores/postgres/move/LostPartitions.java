@@ -5,8 +5,8 @@ import dev.switchback.stores.postgres.catalog.CatalogChange.Added;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Expansion;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -46,6 +46,6 @@ record LostPartitions(Session session, List<String> names) {
     private record Namesake(String aside, String away, String back) {}
 
     private String query(String name) {
-        return new Scope().with("names", Sql.textArray(names)).render("move/lost_partitions#" + name);
+        return new SqlTemplate().with("names", Sql.textArray(names)).render("move/lost_partitions#" + name);
     }
 }

@@ -17,20 +17,20 @@ import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.MoveEnding;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,21 +38,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives a server the structures of a move. Any of its links' workers may do so, and only the first has any effect. */
-record MoveInstaller(Site site, Move move, LockAttempt attempt) {
+record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) {
 
     void install(DatasetOrders orders) {
         if (move.isOld()) {
             adoptIfBare(orders);
-            site.installed()
+            datasetShard
+                    .installed()
                     .filter(Installed::moving)
                     .ifPresent(installed -> leaveEarlierMove(installed, orders.layout()));
-            site.installed().ifPresent(installed -> leaveEarlierSplit(installed, orders));
-            site.installed()
+            datasetShard.installed().ifPresent(installed -> leaveEarlierSplit(installed, orders));
+            datasetShard
+                    .installed()
                     .filter(installed -> !installed.moving())
                     .ifPresent(installed -> installOld(installed, orders.layout()));
         } else {
-            new PostgresRemnant(
-                            site,
+            new PostgresLeftovers(
+                            datasetShard,
                             moving -> moving.isLeftOverBefore(move.layout().id()),
                             true)
                     .remove(attempt);
@@ -61,22 +63,22 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
     }
 
     String armTriggers(DatasetOrders orders) {
-        Installed installed = site.installed().orElseThrow();
-        Scope scope = site.names().scope();
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (session.isTrue(scope.render("shard/shard#disarmed")) && site.beginFrom(installed, session)) {
+        Installed installed = datasetShard.installed().orElseThrow();
+        SqlTemplate template = datasetShard.names().template();
+        datasetShard.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (session.isTrue(template.render("shard/shard#disarmed")) && datasetShard.beginFrom(installed, session)) {
                 Blueprint blueprint = Blueprint.ofMove(
                         session,
                         move,
-                        Keys.installed(session, site.names(), site.slicing()),
+                        Keys.installed(session, datasetShard.names(), datasetShard.slicing()),
                         installed,
                         orders.layout());
-                session.commit(
-                        site.lock(installed.tables(), LockMode.WRITERS, attempt) + new Generator(blueprint).triggers());
+                session.commit(datasetShard.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + new Generator(blueprint).triggers());
             }
         });
-        try (Session session = site.server().background()) {
-            return session.texts(scope.fill("SELECT ${code}.fingerprint()")).getFirst();
+        try (Session session = datasetShard.server().background()) {
+            return session.texts(template.fill("SELECT ${code}.fingerprint()")).getFirst();
         }
     }
 
@@ -88,42 +90,42 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         List<String> names = orders.layout().holdsAGroup()
                 ? List.copyOf(move.transplant().wholeRows().keySet())
                 : orders.layout().tables().stream().map(TableSpec::name).toList();
-        Scope scope = site.names().scope();
+        SqlTemplate template = datasetShard.names().template();
         String hasRows;
-        try (Session session = site.server().brief()) {
-            if (!session.isTrue(scope.with("tables", Sql.textArray(names)).render("move/move_refill#is_bare"))) {
+        try (Session session = datasetShard.server().brief()) {
+            if (!session.isTrue(template.with("tables", Sql.textArray(names)).render("move/move_refill#is_bare"))) {
                 return;
             }
             hasRows = Sql.join(
                     " OR ",
                     names,
-                    name -> scope.with("table", Table.require(session, name).name())
+                    name -> template.with("table", Table.require(session, name).name())
                             .render("move/move_refill#has_rows"));
             if (session.isTrue("SELECT " + hasRows)) {
                 return;
             }
         }
-        new Installer(site, () -> List.of(site), orders, attempt).adopt(blueprint -> {
+        new Installer(datasetShard, () -> List.of(datasetShard), orders, attempt).adopt(blueprint -> {
             if (!isKnown(blueprint.old().fields())) {
                 throw ProblemException.refused(
                         "schema_changed",
                         "the empty tables do not have the fields of the plan",
                         "make them as they were");
             }
-            return "\n" + scope.with("hasRows", hasRows).render("move/move_refill#unadmit");
+            return "\n" + template.with("hasRows", hasRows).render("move/move_refill#unadmit");
         });
     }
 
     /** It is then as a disk from before this move, and its fences stay closed until the readmit. */
     private void leaveEarlierMove(Installed installed, Layout old) {
         Optional<Moving> earlier;
-        try (Session session = site.server().brief()) {
-            earlier = Moving.read(session, site.names()).filter(moving -> moving.isOfAnEarlierMoveThan(move));
+        try (Session session = datasetShard.server().brief()) {
+            earlier = Moving.read(session, datasetShard.names()).filter(moving -> moving.isOfAnEarlierMoveThan(move));
         }
         if (earlier.isPresent() && !installed.layout().equals(old.id())) {
             throw Installer.restoredFromBefore(installed, old);
         }
-        earlier.ifPresent(moving -> MoveEnding.leave(site, installed, moving, old, attempt));
+        earlier.ifPresent(moving -> MoveEnding.leave(datasetShard, installed, moving, old, attempt));
     }
 
     private void leaveEarlierSplit(Installed installed, DatasetOrders orders) {
@@ -131,7 +133,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         if (expansion != null
                 && expansion.layout().value() < move.layout().id().value()
                 && installed.layout().equals(orders.layout().id())) {
-            new Installer(site, () -> List.of(site), orders, attempt).leaveEarlierMigration(installed, expansion);
+            new Installer(datasetShard, () -> List.of(datasetShard), orders, attempt)
+                    .leaveEarlierMigration(installed, expansion);
         }
     }
 
@@ -144,13 +147,13 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             throw Installer.restoredFromBefore(installed, old);
         }
         if (old.holdsAGroup()) {
-            new RowIndexes(site, move).build();
+            new RowIndexes(datasetShard, move).build();
         }
-        CodeSwap code = new CodeSwap(site.names());
+        CodeSwap code = new CodeSwap(datasetShard.names());
         // A constraint trigger gets its guard by being dropped, which waits for readers too.
         LockMode mode = move.transplant().guardOld().contains("DROP TRIGGER") ? LockMode.EVERYONE : LockMode.WRITERS;
-        site.stepFrom(installed, move.transplant().withSequences(installed.tables()), mode, session -> {
-            Keys keys = Keys.installed(session, site.names(), site.slicing());
+        datasetShard.stepFrom(installed, move.transplant().withSequences(installed.tables()), mode, session -> {
+            Keys keys = Keys.installed(session, datasetShard.names(), datasetShard.slicing());
             Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
                     || (move.amendment() == null
@@ -167,8 +170,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             createState(session, keys, List.of(), strays(blueprint));
             code.prepare(session, blueprint);
             String changedTriggers = PlannedDefinitions.agreeOn(
-                    session, site.names(), move.transplant().definitions());
-            site.commitSwap(
+                    session, datasetShard.names(), move.transplant().definitions());
+            datasetShard.commitSwap(
                     session,
                     installed.tables(),
                     move.transplant().sequenceNames(),
@@ -178,27 +181,27 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                             + code.activate(blueprint)
                             + code.dropOld()
                             + code.seal()
-                            + site.names().scope().render("move/move_fences#take_over_fences")
-                            + "\n" + site.names().scope().render("shard/shard#unlog_writers"));
+                            + datasetShard.names().template().render("move/move_fences#take_over_fences")
+                            + "\n" + datasetShard.names().template().render("shard/shard#unlog_writers"));
         });
     }
 
     /** A disk from before the move has the fields that were planned, and then takes in the amendment as any shard does. */
     private boolean isKnown(List<Table.Column> fields) {
-        return Stream.of(Transplant.of(move.design().structures()), move.transplant())
+        return Stream.of(MoveSchema.of(move.design().structures()), move.transplant())
                 .anyMatch(known -> definitions(known.record()).equals(definitions(fields)));
     }
 
     private void installNew() {
-        Transplant transplant = move.transplant();
-        Scope scope = site.names().scope();
-        try (Session session = site.server().background()) {
+        MoveSchema transplant = move.transplant();
+        SqlTemplate template = datasetShard.names().template();
+        try (Session session = datasetShard.server().background()) {
             session.begin("ISOLATION LEVEL REPEATABLE READ");
-            if (!session.isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
+            if (!session.isTrue(template.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
                 throw new StoreException(
                         StoreException.Kind.CONTENDED, "contended", "another link is creating the tables", null);
             }
-            if (Installed.exists(session, site.names())) {
+            if (Installed.exists(session, datasetShard.names())) {
                 return;
             }
             List<CatalogChange.Added> created = LostPartitions.of(session, Alteration.of(move.amendment()))
@@ -208,34 +211,34 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                             "",
                             transplant.create() + "\n;"
                                     + transplant.createOnShard().get(move.shard())));
-            Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
+            Keys keys = new Keys(datasetShard.names(), datasetShard.slicing(), transplant.keyColumns());
             session.execute(Installer.createState(keys, move.layout().id())
-                    + site.server().mark());
+                    + datasetShard.server().mark());
             createState(session, keys, created, "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);
             new Generator(blueprint).createFunctions(session);
-            CodeSwap code = new CodeSwap(site.names());
-            session.commit(code.activate(blueprint) + firstStamp().statements(site.names())
-                    + KeptAmendment.statement(move, site.names()) + code.seal() + "\n"
-                    + scope.render("shard/shard#unlog_boot") + "\n" + scope.render("shard/shard#unlog_writers"));
+            CodeSwap code = new CodeSwap(datasetShard.names());
+            session.commit(code.activate(blueprint) + firstStamp().statements(datasetShard.names())
+                    + KeptAmendment.statement(move, datasetShard.names()) + code.seal() + "\n"
+                    + template.render("shard/shard#unlog_boot") + "\n" + template.render("shard/shard#unlog_writers"));
         }
     }
 
     /** The design has the amended columns but not the amended definitions, so a shard that lacks any is amended like the others. */
-    private Stamp firstStamp() {
+    private CodeVersion firstStamp() {
         return Alteration.of(move.amendment()).redefinitions().isEmpty()
-                ? Stamp.of(move.amendment(), true)
-                : new Stamp(Stamp.FORMAT, Stamp.numberOf(move.amendment()) - 1, false, false);
+                ? CodeVersion.of(move.amendment(), true)
+                : new CodeVersion(CodeVersion.FORMAT, CodeVersion.numberOf(move.amendment()) - 1, false, false);
     }
 
     private void createState(Session session, Keys keys, List<CatalogChange.Added> objects, String strays) {
-        session.execute(keys.scope()
+        session.execute(keys.template()
                 .with("links", Sql.list(move.ownLinks(), String::valueOf))
                 .with("buckets", move.links().bucketsPerShard())
                 .render("schema/move_1"));
         session.texts(
-                keys.scope()
+                keys.template()
                         .fill(
                                 "INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
                 StoredSchema.FIRST_FORMAT,

@@ -8,30 +8,30 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Doomed;
-import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Fingerprint;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.EarlierRun;
 import dev.switchback.stores.postgres.shard.EndingKeys;
 import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
-import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.shard.Unamended;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what one end of a link holds. */
-record MoveLooker(Site site, Move move, int link) {
+record MoveLooker(DatasetShard datasetShard, Move move, int link) {
 
     private record Seen(
             Standing standing,
@@ -71,18 +71,18 @@ record MoveLooker(Site site, Move move, int link) {
     private record Held(String boot, Optional<Moving> moving, boolean keepsDisplaced) {}
 
     Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return look(session, orders, oldFingerprint);
         }
     }
 
     private Optional<SideLook> look(Session session, DatasetOrders orders, String oldFingerprint) {
-        Scope scope = site.names().scope().with("link", link);
-        LookStart start = LookStart.of(session, site.names()).orElse(null);
+        SqlTemplate template = datasetShard.names().template().with("link", link);
+        LookStart start = LookStart.of(session, datasetShard.names()).orElse(null);
         if (start == null) {
             return Optional.empty();
         }
-        start.zone().follow(site.server(), site.names(), session);
+        start.zone().follow(datasetShard.server(), datasetShard.names(), session);
         Held stored = held(session, start);
         String boot = stored.boot();
         Optional<Moving> moving = stored.moving();
@@ -92,7 +92,7 @@ record MoveLooker(Site site, Move move, int link) {
             return Optional.empty();
         }
         ShardOrders ofLink = orders.shards().get(link);
-        EarlierRun run = new EarlierRun(session, site.names(), ofLink, boot);
+        EarlierRun run = new EarlierRun(session, datasetShard.names(), ofLink, boot);
         if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
             if (run.endOnShard()) {
                 return look(session, orders, oldFingerprint);
@@ -102,8 +102,8 @@ record MoveLooker(Site site, Move move, int link) {
                     new SideLook(start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
         }
         requireThisMove(moving.get());
-        session.execute(scope.render("move/move_ranges#update_writers"));
-        Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
+        session.execute(template.render("move/move_ranges#update_writers"));
+        Seen seen = session.records(query(template, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                 .getFirst();
         // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.
         boolean contracted = !move.isOld() && seen.standing().alone();
@@ -113,7 +113,7 @@ record MoveLooker(Site site, Move move, int link) {
                 && run.endOnLink(move.isOld())) {
             return look(session, orders, oldFingerprint);
         }
-        Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+        CodeVersion stamp = CodeVersion.parse(seen.stamp(), datasetShard.names());
         if (contracted) {
             // Facts would have recovered controllers finish the contract.
             stamp.requireNotAheadOf(move.amendment());
@@ -121,7 +121,7 @@ record MoveLooker(Site site, Move move, int link) {
         Fingerprint own = new Fingerprint(
                 seen.fingerprint(),
                 seen.lastChange() == null
-                        ? new Changes(session, site.names()).lastChange(seen.fingerprint())
+                        ? new Changes(session, datasetShard.names()).lastChange(seen.fingerprint())
                         : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
         boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
         return Optional.of(new SideLook(
@@ -160,51 +160,52 @@ record MoveLooker(Site site, Move move, int link) {
                 stamp.callsForRefit(
                         move.amendment(),
                         seen.shapeChanged()
-                                && new Unamended(session, site.names(), orders.layout(), move.layout())
+                                && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
                                         .holdsUpAnUpgradeOf(stamp)),
-                awaitsCutover(seen) ? SchemaHistories.scripts(session, site.names()) : Map.of()));
+                awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of()));
     }
 
     private boolean awaitsCutover(Seen seen) {
         return seen.standing().fences().stream().anyMatch(fence -> fence.authority() == move.isOld());
     }
 
-    private Optional<Blocker> fault(Session session, Seen seen, Stamp stamp, Optional<Blocker> voided) {
-        Changes changes = new Changes(session, site.names());
+    private Optional<Blocker> fault(Session session, Seen seen, CodeVersion stamp, Optional<Blocker> voided) {
+        Changes changes = new Changes(session, datasetShard.names());
         return stamp.aheadOf(move.amendment())
-                .flatMap(_ -> KeptAmendment.toTakeBack(session, site.names(), move.layout(), move.amendment()))
+                .flatMap(_ -> KeptAmendment.toTakeBack(session, datasetShard.names(), move.layout(), move.amendment()))
                 .map(_ -> changes.ofALostAmendment(seen.shapeChanged()))
                 .or(() -> changes.fault(stamp, move.amendment(), seen.shapeChanged(), seen.disabledTriggers(), voided));
     }
 
     private Held held(Session session, LookStart start) {
-        Names names = site.names();
+        Names names = datasetShard.names();
         if (!start.present().move() && !session.hasSchema(names.move())) {
             return new Held(
-                    session.texts(names.scope().fill("SELECT token FROM ${state}.boot"))
+                    session.texts(names.template().fill("SELECT token FROM ${state}.boot"))
                             .getFirst(),
                     Optional.empty(),
                     false);
         }
         Stored stored = session.records(
-                        names.scope().render("shard/looks#of_a_move"), Stored.class, names.move() + ".displaced")
+                        names.template().render("shard/looks#of_a_move"), Stored.class, names.move() + ".displaced")
                 .getFirst();
         StoredSchema.ofMove(names).requireKnown(stored.format());
         return new Held(stored.boot(), Optional.of(Json.read(stored.moving(), Moving.class)), stored.keepsDisplaced());
     }
 
-    private String query(Scope scope, boolean keepsFacts, boolean keepsDisplaced) {
-        String look = Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
-                .with("standing", scope.render("move/move_fences#standing"))
-                .with("replicaLag", scope.render("shard/shard#replica_lag"))
-                .with("totals", PassCode.ofLink(scope, link).totals())
+    private String query(SqlTemplate template, boolean keepsFacts, boolean keepsDisplaced) {
+        String look = Flagged.queries(
+                        template, datasetShard.slicing(), datasetShard.names().move(), "link = " + link)
+                .with("standing", template.render("move/move_fences#standing"))
+                .with("replicaLag", template.render("shard/shard#replica_lag"))
+                .with("totals", PassCode.ofLink(template, link).totals())
                 .render("move/move_ranges#look");
         String displaced = Flagged.query(
-                scope.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
+                template.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
                 "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
                 "id");
-        return scope.with("look", LookStart.withStampAndTriggers(site.names(), look, "true"))
-                .with("lastChange", keepsFacts ? scope.render("shard/looks#last_change") : "NULL")
+        return template.with("look", LookStart.withStampAndTriggers(datasetShard.names(), look, "true"))
+                .with("lastChange", keepsFacts ? template.render("shard/looks#last_change") : "NULL")
                 .with("displaced", move.isOld() && keepsDisplaced ? displaced : "NULL")
                 .render("shard/looks#with_obstacles");
     }
@@ -212,20 +213,20 @@ record MoveLooker(Site site, Move move, int link) {
     /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
     private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
         List<Blocker> all = new ArrayList<>(faults);
-        Keyless.fault(session, site.names()).ifPresent(all::add);
-        new DefaultGrants(session, site.names(), move).fault().ifPresent(all::add);
+        Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
+        new DefaultGrants(session, datasetShard.names(), move).fault().ifPresent(all::add);
         if (awaitsCutover(seen)) {
-            all.addAll(new UnplannedTriggers(session, site.names(), move).faults());
+            all.addAll(new UnplannedTriggers(session, datasetShard.names(), move).faults());
         }
         if (seen.subscribes()) {
-            all.addAll(Subscriptions.inTheWay(session, site.names()));
+            all.addAll(Subscriptions.inTheWay(session, datasetShard.names()));
         }
         Optional.ofNullable(seen.displaced())
                 .flatMap(displaced -> displaced.blocker(
                         "displaced_writes",
                         "had a write by plain SQL on a restored disk, and another that the disk lacked",
                         "read what gave way in the old store's table "
-                                + site.names().state()
+                                + datasetShard.names().state()
                                 + ".repairs, write again what you need of it, and then delete those rows"))
                 .ifPresent(all::add);
         return List.copyOf(all);
@@ -257,14 +258,16 @@ record MoveLooker(Site site, Move move, int link) {
 
     private List<Blocker> contractBlockers(Session session, Moving moving) {
         List<String> tables =
-                Installed.read(session, site.names()).orElseThrow().tables();
+                Installed.read(session, datasetShard.names()).orElseThrow().tables();
         if (move.transplant().takesWholeDatabase()) {
-            return Neighbours.subscribersOf(session, tables).stream().toList();
+            return DumpAndPublicationRights.subscribersOf(session, tables).stream()
+                    .toList();
         }
         // An earlier release began moves of such columns.
         return Stream.concat(
                         new BoundValues(session).inTheWayOfContract(tables).stream(),
-                        Looker.inTheWayOfDropping(session, site.names(), Doomed.tables(tables), moving.strays())
+                        Looker.inTheWayOfDropping(
+                                session, datasetShard.names(), DropTarget.tables(tables), moving.strays())
                                 .stream())
                 .toList();
     }

@@ -1,67 +1,71 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.LayoutId;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.FeedFormat;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plain SQL's reads of a move's old tables, which no fence stops, and which are stale once the new store serves alone. */
-record OldReaders(Site site) {
+record OldReaders(DatasetShard datasetShard) {
 
     /**
      * A transaction that holds a table may not notice. With an {@code attempt} it first waits for those. With none it shuts
      * out the others at once, and is {@code CONTENDED} until those have ended.
      */
     void shutOut(LayoutId move, @Nullable LockAttempt attempt) {
-        Scope scope = site.names().scope().with("tables", site.names().scope().render("move/move_readers#tables"));
-        String isOpen = scope.render("move/move_readers#is_open");
-        String shutting = Shelf.ifAllowed(scope.with("layout", move)
+        SqlTemplate template = datasetShard
+                .names()
+                .template()
+                .with("tables", datasetShard.names().template().render("move/move_readers#tables"));
+        String isOpen = template.render("move/move_readers#is_open");
+        String shutting = DeferredDrops.ifAllowed(template.with("layout", move)
                 .with("isOpen", isOpen)
                 .with("isLocked", attempt != null)
-                .with("binding", scope.render("move/move_readers#binding"))
-                .with("shutter", Sql.literal(scope.render("move/move_readers#shutter")))
+                .with("binding", template.render("move/move_readers#binding"))
+                .with("shutter", Sql.literal(template.render("move/move_readers#shutter")))
                 .render("move/move_readers#shut_out"));
-        site.installed()
-                .ifPresent(installed -> site.step(installed.tables(), LockMode.EVERYONE, session -> {
+        datasetShard
+                .installed()
+                .ifPresent(installed -> datasetShard.step(installed.tables(), LockMode.EVERYONE, session -> {
                     if (session.isTrue(isOpen)) {
                         session.begin("")
                                 .commit((attempt == null
                                                 ? ""
-                                                : site.lock(installed.tables(), LockMode.EVERYONE, attempt))
+                                                : datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt))
                                         + shutting);
                     }
                 }));
-        requireNoneUnaware(scope.with("unaware", scope.render("move/move_readers#unaware")));
+        requireNoneUnaware(template.with("unaware", template.render("move/move_readers#unaware")));
     }
 
     void shutOutIndexes() {
-        try (Session session = site.server().foreground()) {
-            if (FeedFormat.exists(session, site.names())) {
-                session.begin("").commit(site.names().scope().render("index/feed#retire"));
+        try (Session session = datasetShard.server().foreground()) {
+            if (FeedFormat.exists(session, datasetShard.names())) {
+                session.begin("").commit(datasetShard.names().template().render("index/feed#retire"));
             }
         }
     }
 
-    private void requireNoneUnaware(Scope scope) {
+    private void requireNoneUnaware(SqlTemplate template) {
         List<String> unaware;
-        try (Session session = site.server().background()) {
-            session.execute(Shelf.ifAllowed(scope.render("move/move_readers#note_unaware")));
-            unaware = session.texts(scope.fill("SELECT unnest(${unaware})"));
+        try (Session session = datasetShard.server().background()) {
+            session.execute(DeferredDrops.ifAllowed(template.render("move/move_readers#note_unaware")));
+            unaware = session.texts(template.fill("SELECT unnest(${unaware})"));
         }
         if (unaware.isEmpty()) {
             return;
         }
-        List<Holder> reading = site.installed().stream()
-                .flatMap(installed -> site.holders(installed.tables(), LockMode.EVERYONE).stream())
+        List<LockHolder> reading = datasetShard.installed().stream()
+                .flatMap(installed -> datasetShard.holders(installed.tables(), LockMode.EVERYONE).stream())
                 .filter(holder -> unaware.contains(holder.transaction()))
                 .toList();
         if (!reading.isEmpty()) {

@@ -22,7 +22,7 @@ public final class PlannedDefinitions {
 
     public static List<PlannedFact> read(Session session, Names names) {
         return Facts.areKept(session, names)
-                ? session.records(names.scope().render("shard/changes#to_plan"), PlannedFact.class)
+                ? session.records(names.template().render("shard/changes#to_plan"), PlannedFact.class)
                 : List.of();
     }
 
@@ -47,7 +47,7 @@ public final class PlannedDefinitions {
         if (planned.isEmpty()) {
             return "";
         }
-        session.execute(names.scope()
+        session.execute(names.template()
                 .with("planned", Sql.literal(Json.text(planned)))
                 .render("shard/changes#agree_as_planned"));
         return Sql.lines(

@@ -4,10 +4,10 @@ import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
-import dev.switchback.stores.postgres.shard.Site;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_ranges.sql. */
-record PostgresContents(Site site, int link, Ending ending) implements Contents {
+record PostgresContents(DatasetShard datasetShard, int link, CommitMode ending) implements Contents {
 
     @Override
     public Digest digest(@Nullable List<String> from, @Nullable List<String> upto, int size) {
@@ -55,7 +55,8 @@ record PostgresContents(Site site, int link, Ending ending) implements Contents 
 
     @Override
     public List<List<String>> misfitsAfter(@Nullable List<String> key, int most) {
-        return MisfitList.keysAfter(site, site.names().move() + ".misfits", "link = " + link, key, most);
+        return MisfitList.keysAfter(
+                datasetShard, datasetShard.names().move() + ".misfits", "link = " + link, key, most);
     }
 
     @Override
@@ -109,6 +110,6 @@ record PostgresContents(Site site, int link, Ending ending) implements Contents 
     }
 
     private LinkCalls calls() {
-        return new LinkCalls(site, link);
+        return new LinkCalls(datasetShard, link);
     }
 }

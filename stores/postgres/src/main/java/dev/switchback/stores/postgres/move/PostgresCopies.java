@@ -5,10 +5,10 @@ import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Ranges.Survey;
 import dev.switchback.stores.postgres.jdbc.Parcels;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 
 /** Calls the functions of move_ranges.sql. */
-record PostgresCopies(Site site, int link) implements Copies {
+record PostgresCopies(DatasetShard datasetShard, int link) implements Copies {
 
     @Override
     public Survey survey() {
@@ -33,6 +33,6 @@ record PostgresCopies(Site site, int link) implements Copies {
     }
 
     private LinkCalls calls() {
-        return new LinkCalls(site, link);
+        return new LinkCalls(datasetShard, link);
     }
 }

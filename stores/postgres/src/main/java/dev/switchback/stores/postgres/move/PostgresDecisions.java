@@ -8,7 +8,7 @@ import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Base64;
@@ -20,16 +20,16 @@ final class PostgresDecisions implements Decisions {
     private static final String UNCONFIRMED =
             "a foreign key or trigger wrote a dataset that is moving, whose new store has not confirmed that";
 
-    private final Site site;
+    private final DatasetShard datasetShard;
     private final int link;
     private final String land;
     private final String decide;
 
-    PostgresDecisions(Site site, int link) {
-        this.site = site;
+    PostgresDecisions(DatasetShard datasetShard, int link) {
+        this.datasetShard = datasetShard;
         this.link = link;
-        land = site.names().scope().fill("SELECT * FROM ${code}.land_sealed(?, ?, ?, ?)");
-        decide = site.names().scope().fill("SELECT * FROM ${code}.decide_sealed(?, ?, ?, ?)");
+        land = datasetShard.names().template().fill("SELECT * FROM ${code}.land_sealed(?, ?, ?, ?)");
+        decide = datasetShard.names().template().fill("SELECT * FROM ${code}.decide_sealed(?, ?, ?, ?)");
     }
 
     @Override
@@ -38,7 +38,7 @@ final class PostgresDecisions implements Decisions {
         byte[] parcel = Base64.getDecoder()
                 .decode(Objects.requireNonNull(transaction.parts().getFirst()));
         // These are the clients' writes, and the old store serves none of its own meanwhile.
-        try (Session session = site.server().foreground()) {
+        try (Session session = datasetShard.server().foreground()) {
             Verdict verdict = session.query(
                             land, PostgresDecisions::ofLanding, link, seal.run().value(), seal.transaction(), parcel)
                     .getFirst();
@@ -71,7 +71,7 @@ final class PostgresDecisions implements Decisions {
     @Override
     public Verdict decide(Seal seal) {
         long[] stamps = seal.stamps().stream().mapToLong(Epoch::value).toArray();
-        try (Session session = site.server().courier()) {
+        try (Session session = datasetShard.server().courier()) {
             return session.query(
                             decide,
                             PostgresDecisions::ofDecision,
@@ -91,7 +91,7 @@ final class PostgresDecisions implements Decisions {
 
     @Override
     public Iterable<Parcel> recordsOf(Seal seal) {
-        return List.of(new LinkCalls(site, link)
+        return List.of(new LinkCalls(datasetShard, link)
                 .parcel("pack_landed(?, ?, ?)", link, seal.run().value(), seal.transaction()));
     }
 }

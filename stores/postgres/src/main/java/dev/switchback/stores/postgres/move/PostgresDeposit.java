@@ -4,7 +4,7 @@ import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Optional;
 
 /** The new store's transaction in move_deposits.sql. */
@@ -13,14 +13,14 @@ final class PostgresDeposit implements Deposit {
     static final String PATIENCE = "SET LOCAL idle_in_transaction_session_timeout = '30s'";
 
     private final Session session;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final int link;
     private int parts;
 
     private PostgresDeposit(LinkCalls calls) {
         this.session = calls.session();
         this.link = calls.link();
-        this.scope = calls.site().names().scope().with("link", link);
+        this.template = calls.datasetShard().names().template().with("link", link);
     }
 
     static Optional<Deposit> begin(LinkCalls calls) {
@@ -38,20 +38,21 @@ final class PostgresDeposit implements Deposit {
 
     private boolean claim() {
         session.begin("").execute(PATIENCE);
-        return session.isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${depositLocks} + ${link})"))
-                && session.isTrue(scope.fill("SELECT NOT EXISTS (SELECT FROM ${move}.deposits WHERE link = ${link})"));
+        return session.isTrue(template.fill("SELECT pg_try_advisory_xact_lock(${depositLocks} + ${link})"))
+                && session.isTrue(
+                        template.fill("SELECT NOT EXISTS (SELECT FROM ${move}.deposits WHERE link = ${link})"));
     }
 
     @Override
     public void add(Parcel part) {
         session.texts(
-                scope.with("parcel", scope.fill(Parcels.ARGUMENT)).render("move/move_deposits#add"),
+                template.with("parcel", template.fill(Parcels.ARGUMENT)).render("move/move_deposits#add"),
                 Parcels.parameters(link, parts++, part));
     }
 
     @Override
     public void commit() {
-        session.commit(scope.fill("SELECT ${code}.accept_deposit(${link});"));
+        session.commit(template.fill("SELECT ${code}.accept_deposit(${link});"));
     }
 
     @Override

@@ -6,8 +6,8 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -18,37 +18,38 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
     @Override
     public int amendment() {
         try (Session session = calls.session()) {
-            return Stamp.read(session, calls.site().names()).amendment();
+            return CodeVersion.read(session, calls.datasetShard().names()).amendment();
         }
     }
 
     @Override
     public List<Span> copied() {
         try (Session session = calls.session()) {
-            return session.records(scope(session).render(STATEMENTS + "copied"), Span.class);
+            return session.records(template(session).render(STATEMENTS + "copied"), Span.class);
         }
     }
 
     @Override
     public List<List<String>> giveWay(Epoch readmit, List<List<String>> keys) {
-        return during(readmit, (session, scope) -> {
-            List<List<String>> given = session.hasRelation(calls.site().names().code() + ".owed")
-                    ? session.query(scope.render(STATEMENTS + "not_owed"), Parcels::key, parameter(keys))
-                    : keys;
-            session.texts(scope.render(STATEMENTS + "save"), parameter(given));
+        return during(readmit, (session, template) -> {
+            List<List<String>> given =
+                    session.hasRelation(calls.datasetShard().names().code() + ".owed")
+                            ? session.query(template.render(STATEMENTS + "not_owed"), Parcels::key, parameter(keys))
+                            : keys;
+            session.texts(template.render(STATEMENTS + "save"), parameter(given));
             return given;
         });
     }
 
     @Override
     public void prevail(Epoch readmit, List<List<String>> keys) {
-        during(readmit, (session, scope) -> session.texts(scope.render(STATEMENTS + "prevail"), parameter(keys)));
+        during(readmit, (session, template) -> session.texts(template.render(STATEMENTS + "prevail"), parameter(keys)));
     }
 
     @Override
     public List<List<String>> abandoned(Epoch detach) {
         try (Session session = calls.session()) {
-            return session.query(scope(session).render(STATEMENTS + "abandoned"), Parcels::key, detach.value());
+            return session.query(template(session).render(STATEMENTS + "abandoned"), Parcels::key, detach.value());
         }
     }
 
@@ -56,7 +57,7 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
     public void forgetAbandoned(Epoch readmit, Epoch detach) {
         during(
                 readmit,
-                (session, scope) -> session.texts(scope.render(STATEMENTS + "forget_abandoned"), detach.value()));
+                (session, template) -> session.texts(template.render(STATEMENTS + "forget_abandoned"), detach.value()));
     }
 
     @Override
@@ -64,19 +65,22 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
         return Parcels.haveSameRecords(one, other);
     }
 
-    private <T> T during(Epoch readmit, BiFunction<Session, Scope, T> work) {
+    private <T> T during(Epoch readmit, BiFunction<Session, SqlTemplate, T> work) {
         try (Session session = calls.session()) {
-            Scope scope = scope(session).with("epoch", readmit.value());
-            session.begin("").execute(scope.render(STATEMENTS + "enter"));
-            T result = work.apply(session, scope);
+            SqlTemplate template = template(session).with("epoch", readmit.value());
+            session.begin("").execute(template.render(STATEMENTS + "enter"));
+            T result = work.apply(session, template);
             session.commit("");
             return result;
         }
     }
 
-    private Scope scope(Session session) {
-        return Keys.installed(session, calls.site().names(), calls.site().slicing())
-                .scope()
+    private SqlTemplate template(Session session) {
+        return Keys.installed(
+                        session,
+                        calls.datasetShard().names(),
+                        calls.datasetShard().slicing())
+                .template()
                 .with("link", calls.link());
     }
 

@@ -5,15 +5,15 @@ import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.Arrivals;
+import dev.switchback.stores.postgres.codegen.AttachedPartitions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.LateRules;
 import dev.switchback.stores.postgres.shard.OwedValues;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -28,10 +28,10 @@ public final class PostgresFences implements Fences {
     private static final int HELD_PATIENCE_MILLIS = 2_000;
 
     private final PostgresSide side;
-    private final Site site;
+    private final DatasetShard datasetShard;
     private final Move move;
     private final int link;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final String standing;
     private final String mirrorEpochs;
     private final @Nullable Session holding;
@@ -43,20 +43,20 @@ public final class PostgresFences implements Fences {
     private PostgresFences(PostgresSide side, @Nullable Session holding) {
         this.holding = holding;
         this.side = side;
-        this.site = side.site();
+        this.datasetShard = side.datasetShard();
         this.move = side.move();
         this.link = side.link();
-        this.scope = site.names().scope().with("link", link);
-        this.standing = scope.render("move/move_fences#standing");
-        this.mirrorEpochs = scope.render("move/move_fences#mirror_epochs");
+        this.template = datasetShard.names().template().with("link", link);
+        this.standing = template.render("move/move_fences#standing");
+        this.mirrorEpochs = template.render("move/move_fences#mirror_epochs");
     }
 
     @Override
     public Hold hold(LockAttempt attempt) {
-        Session session = site.server().foreground();
+        Session session = datasetShard.server().foreground();
         try {
             session.begin("")
-                    .execute(scope.with("waitMs", millis(attempt))
+                    .execute(template.with("waitMs", millis(attempt))
                             .with("idleMs", millis(attempt) + LONGEST_HALF_MILLIS)
                             .render("move/move_fences#hold"));
             return new Hold(new PostgresFences(side, session), session::close);
@@ -68,8 +68,8 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Optional<Standing> read() {
-        try (Session session = site.server().foreground()) {
-            if (!session.hasSchema(site.names().move())) {
+        try (Session session = datasetShard.server().foreground()) {
+            if (!session.hasSchema(datasetShard.names().move())) {
                 return Optional.empty();
             }
             // As Moving.isOfAnEarlierMoveThan, in the same round trip, since a stale request waits for this.
@@ -84,7 +84,7 @@ public final class PostgresFences implements Fences {
 
     @Override
     public List<Epoch> mirrorEpochs() {
-        try (Session session = site.server().foreground()) {
+        try (Session session = datasetShard.server().foreground()) {
             return session.query(mirrorEpochs, row -> Parcels.epochs(row, 1), link)
                     .getFirst();
         }
@@ -115,11 +115,11 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing close(List<Epoch> epochs, LockAttempt attempt) {
-        try (Session session = site.server().brief()) {
-            Arrivals.requireNoneAwaited(session, site.names());
+        try (Session session = datasetShard.server().brief()) {
+            AttachedPartitions.requireNoneAwaited(session, datasetShard.names());
         }
         if (!move.isOld()) {
-            new OwedValues(site).sendAll(link, side.ending());
+            new OwedValues(datasetShard).sendAll(link, side.ending());
         }
         return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
     }
@@ -141,7 +141,7 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
-        Scope values = at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt));
+        SqlTemplate values = at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt));
         step(values, "vouch");
         return step(values, "suspend");
     }
@@ -163,12 +163,12 @@ public final class PostgresFences implements Fences {
 
     @Override
     public void takeOverRules(LockAttempt attempt) {
-        LateRules rules = new LateRules(site, move);
+        LateRules rules = new LateRules(datasetShard, move);
         if (holding != null) {
             rules.add(holding, attempt);
             return;
         }
-        try (Session session = site.server().foreground()) {
+        try (Session session = datasetShard.server().foreground()) {
             rules.add(session.begin(""), attempt);
             session.commit("");
         }
@@ -179,20 +179,20 @@ public final class PostgresFences implements Fences {
         return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
     }
 
-    private Scope at(Epoch epoch) {
-        return scope.with("epoch", epoch.value());
+    private SqlTemplate at(Epoch epoch) {
+        return template.with("epoch", epoch.value());
     }
 
-    private Standing step(Scope values, String ofSuspension) {
+    private Standing step(SqlTemplate values, String ofSuspension) {
         return step(session -> session.execute(values.render("move/move_suspension#" + ofSuspension)));
     }
 
     private Standing step(String call, Object... parameters) {
-        return step(session -> session.texts("SELECT " + site.names().code() + "." + call, parameters));
+        return step(session -> session.texts("SELECT " + datasetShard.names().code() + "." + call, parameters));
     }
 
     private Standing step(Consumer<Session> change) {
-        try (Session session = holding == null ? site.server().foreground() : holding) {
+        try (Session session = holding == null ? datasetShard.server().foreground() : holding) {
             change.accept(session);
             if (holding != null) {
                 session.commit("");
@@ -206,7 +206,7 @@ public final class PostgresFences implements Fences {
 
     private StoreException withHolders(StoreException failure) {
         return failure.kind() == StoreException.Kind.CONTENDED
-                ? failure.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
+                ? failure.heldUpBy(datasetShard.holders(List.of(), DatasetShard.LockMode.WRITERS))
                 : failure;
     }
 
@@ -215,7 +215,7 @@ public final class PostgresFences implements Fences {
         return session
                 .records(
                         standing + " AND (SELECT " + isThisMove + " FROM "
-                                + site.names().move() + ".move)",
+                                + datasetShard.names().move() + ".move)",
                         Standing.class,
                         parameters)
                 .stream()

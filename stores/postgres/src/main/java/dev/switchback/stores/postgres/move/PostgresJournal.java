@@ -24,9 +24,10 @@ record PostgresJournal(LinkCalls calls) implements Journal {
         }
         try (Session session = calls.session()) {
             List<Mark> marks =
-                    session.records(names().scope().render("move/move_journal#marks"), Mark.class, calls.link());
+                    session.records(names().template().render("move/move_journal#marks"), Mark.class, calls.link());
             return new Past(
-                    marks, marks.isEmpty() && session.isTrue(names().scope().render("move/move_refill#was_emptied")));
+                    marks,
+                    marks.isEmpty() && session.isTrue(names().template().render("move/move_refill#was_emptied")));
         }
     }
 
@@ -98,6 +99,6 @@ record PostgresJournal(LinkCalls calls) implements Journal {
     }
 
     private Names names() {
-        return calls.site().names();
+        return calls.datasetShard().names();
     }
 }

@@ -2,18 +2,18 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,9 +35,9 @@ public final class PostgresOutbox implements Outbox {
     private static final int RECORDS_BESIDE_WAITERS = 400;
     private static final Duration VACUUM_LIMIT = Duration.ofMinutes(1);
 
-    private final Site site;
+    private final DatasetShard datasetShard;
     private final int link;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final String take;
     private final String land;
     private final String clear;
@@ -45,24 +45,24 @@ public final class PostgresOutbox implements Outbox {
     private final String clearOwn;
     private final String holdsTransactions;
 
-    public PostgresOutbox(Site site, int link) {
-        this.site = site;
+    public PostgresOutbox(DatasetShard datasetShard, int link) {
+        this.datasetShard = datasetShard;
         this.link = link;
-        this.scope = site.names().scope();
-        take = scope.with("columns", Parcels.columnsIfThereIsRoom("''")).render("move/move_outbox#take");
-        land = scope.with("parcel", scope.fill(Parcels.ARGUMENT)).render("move/move_landing#land");
-        clear = scope.fill("SELECT ${code}.clear(?, ?, " + Parcels.TEXT + ", ?, ?)");
-        landOwn = scope.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
-        clearOwn = scope.fill("SELECT ${code}.clear_own(?, ?::text[], ?, ?)");
-        holdsTransactions = scope.fill("SELECT ${code}.holds_transactions(?)");
+        this.template = datasetShard.names().template();
+        take = template.with("columns", Parcels.columnsIfThereIsRoom("''")).render("move/move_outbox#take");
+        land = template.with("parcel", template.fill(Parcels.ARGUMENT)).render("move/move_landing#land");
+        clear = template.fill("SELECT ${code}.clear(?, ?, " + Parcels.TEXT + ", ?, ?)");
+        landOwn = template.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
+        clearOwn = template.fill("SELECT ${code}.clear_own(?, ?::text[], ?, ?)");
+        holdsTransactions = template.fill("SELECT ${code}.holds_transactions(?)");
     }
 
     @Override
     public Taken take(Collection<List<String>> first) {
         int limit = first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS;
-        return Room.read(
+        return ByteBudget.read(
                 allowed -> {
-                    try (Session session = site.server().courier()) {
+                    try (Session session = datasetShard.server().courier()) {
                         return session.queryWithin(
                                         allowed,
                                         take,
@@ -92,17 +92,18 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public Optional<Deposit> beginDeposit() {
-        return PostgresDeposit.begin(new LinkCalls(site, link));
+        return PostgresDeposit.begin(new LinkCalls(datasetShard, link));
     }
 
     @Override
     public void fill(Deposit deposit) {
-        try (Session session = new LinkCalls(site, link).session()) {
+        try (Session session = new LinkCalls(datasetShard, link).session()) {
             session.beginSnapshot(
                             "READ ONLY",
-                            Installed.require(session, site.names()).tables())
+                            Installed.require(session, datasetShard.names()).tables())
                     .execute(PostgresDeposit.PATIENCE);
-            Backlog backlog = session.records(scope.fill("SELECT * FROM ${code}.open_backlog(?)"), Backlog.class, link)
+            Backlog backlog = session.records(
+                            template.fill("SELECT * FROM ${code}.open_backlog(?)"), Backlog.class, link)
                     .getFirst();
             long sent = 0;
             for (Parcel part = partAfter(session, sent); part.size() > 0; part = partAfter(session, sent)) {
@@ -111,7 +112,8 @@ public final class PostgresOutbox implements Outbox {
             }
             session.commit("");
             deposit.commit();
-            session.texts(scope.render("move/move_deposits#note_deposited"), link, backlog.stamp(), backlog.snapshot());
+            session.texts(
+                    template.render("move/move_deposits#note_deposited"), link, backlog.stamp(), backlog.snapshot());
         }
     }
 
@@ -119,9 +121,9 @@ public final class PostgresOutbox implements Outbox {
 
     private Parcel partAfter(Session snapshot, long records) {
         String query = "SELECT " + Parcels.columnsIfThereIsRoom("''")
-                + scope.fill(" FROM ${code}.part_of_backlog(?, ?, ?) parcel");
+                + template.fill(" FROM ${code}.part_of_backlog(?, ?, ?) parcel");
         snapshot.execute("SAVEPOINT part");
-        Parcel part = Room.read(
+        Parcel part = ByteBudget.read(
                 allowed -> {
                     // A try that had no room has failed.
                     snapshot.execute("ROLLBACK TO part");
@@ -136,12 +138,12 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public Parcel landDeposited() {
-        String query = "SELECT " + Parcels.COLUMNS + scope.fill(" FROM ${code}.land_deposited(?) parcel");
+        String query = "SELECT " + Parcels.COLUMNS + template.fill(" FROM ${code}.land_deposited(?) parcel");
         // An earlier release's functions take no deposits.
         return Errors.unlessUndefined(
                 true,
                 () -> {
-                    try (Session session = site.server().courier()) {
+                    try (Session session = datasetShard.server().courier()) {
                         Parcel landed = session.query(query, row -> Parcels.read(row, 1), link)
                                 .getFirst();
                         awaitOtherMoves(session);
@@ -153,7 +155,7 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public void land(Parcel parcel) {
-        try (Session session = site.server().courier()) {
+        try (Session session = datasetShard.server().courier()) {
             Optional<String> doubt = session.query(
                             land, row -> Optional.ofNullable(row.getString(1)), Parcels.parameters(link, parcel))
                     .getFirst();
@@ -225,26 +227,26 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public void compact() {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(VACUUM_LIMIT);
-            session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${move}.outbox"));
+            session.execute(template.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${move}.outbox"));
         }
     }
 
     @Override
     public void thin() {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(VACUUM_LIMIT);
-            if (session.hasRelation(site.names().code() + ".backlogs")) {
-                session.texts(scope.render("move/move_deposits#note_untied"), link);
+            if (session.hasRelation(datasetShard.names().code() + ".backlogs")) {
+                session.texts(template.render("move/move_deposits#note_untied"), link);
             }
-            session.execute(site.thinning(site.names().move() + ".outbox", "link = " + link));
+            session.execute(datasetShard.dedupe(datasetShard.names().move() + ".outbox", "link = " + link));
         }
         compact();
     }
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().courier()) {
+        try (Session session = datasetShard.server().courier()) {
             List<T> rows = session.query(sql, reader, Parcels.parameters(values));
             session.awaitOtherMoves();
             return rows;

@@ -6,12 +6,12 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.codegen.PassCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.util.List;
 import java.util.Map;
 
 /** Calls the functions of move_ranges.sql. */
-record PostgresRanges(Site site, int link) implements Ranges {
+record PostgresRanges(DatasetShard datasetShard, int link) implements Ranges {
 
     @Override
     public void divide(Epoch readmit, Survey survey) {
@@ -21,14 +21,15 @@ record PostgresRanges(Site site, int link) implements Ranges {
     @Override
     public List<Range> unfinished(Pass pass) {
         try (Session session = calls().session()) {
-            return session.records(PassCode.ofLink(site.names().scope(), link).unfinished(pass), Range.class);
+            return session.records(
+                    PassCode.ofLink(datasetShard.names().template(), link).unfinished(pass), Range.class);
         }
     }
 
     @Override
     public boolean isCopied() {
         try (Session session = calls().session()) {
-            return session.isTrue(site.names().scope().render("move/move_refill#is_copied"), link);
+            return session.isTrue(datasetShard.names().template().render("move/move_refill#is_copied"), link);
         }
     }
 
@@ -59,10 +60,10 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public void voidVerdict() {
-        calls().call(site.names().scope().render("move/move_ranges#void_verdict"), _ -> true, link);
+        calls().call(datasetShard.names().template().render("move/move_ranges#void_verdict"), _ -> true, link);
     }
 
     private LinkCalls calls() {
-        return new LinkCalls(site, link);
+        return new LinkCalls(datasetShard, link);
     }
 }

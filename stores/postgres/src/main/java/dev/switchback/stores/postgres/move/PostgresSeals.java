@@ -9,8 +9,8 @@ import dev.switchback.stores.postgres.codegen.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,26 +20,26 @@ import java.util.Optional;
 
 /** Calls the functions of move_slots.sql. The place of a lost transaction is its slot, and that of a prepared one the server's run. */
 final class PostgresSeals implements Seals {
-    private final Site site;
+    private final DatasetShard datasetShard;
     private final int link;
     private final Takeover takeover;
-    private final Scope scope;
+    private final SqlTemplate template;
     private final String look;
     private final String fences;
 
-    PostgresSeals(Site site, int link, Takeover takeover) {
+    PostgresSeals(DatasetShard datasetShard, int link, Takeover takeover) {
         this.takeover = takeover;
-        this.site = site;
+        this.datasetShard = datasetShard;
         this.link = link;
-        scope = CommitCode.addTo(site.names().scope(), site.names());
-        look = scope.render("move/move_slots#look");
-        fences = scope.render("move/move_slots#fences");
+        template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
+        look = template.render("move/move_slots#look");
+        fences = template.render("move/move_slots#fences");
     }
 
     @Override
     public String pass() {
         try (Session session = session()) {
-            return session.texts(scope.fill("SELECT pass FROM ${move}.pass")).getFirst();
+            return session.texts(template.fill("SELECT pass FROM ${move}.pass")).getFirst();
         }
     }
 
@@ -56,11 +56,11 @@ final class PostgresSeals implements Seals {
             List<Unfinished> transactions =
                     Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
             if (!transactions.isEmpty()) {
-                site.server().noteWritesOnTheirWay();
+                datasetShard.server().noteWritesOnTheirWay();
             }
             // From before the cutover, since by the first write after it the pool may be full.
-            if (session.isPooled() && session.isTrue(scope.fill("SELECT built FROM ${move}.move"))) {
-                site.server().keepFoothold();
+            if (session.isPooled() && session.isTrue(template.fill("SELECT built FROM ${move}.move"))) {
+                datasetShard.server().keepFoothold();
             }
             return session.query(fences, row -> inFlight(row, transactions), link)
                     .getFirst();
@@ -90,7 +90,7 @@ final class PostgresSeals implements Seals {
             // In this very session, since a restore may revive a transaction for which the answer no longer holds.
             session.begin("")
                     .query(
-                            scope.render("move/move_slots#preparer"),
+                            template.render("move/move_slots#preparer"),
                             PreparedTransaction::read,
                             link,
                             seal.run().value(),
@@ -133,7 +133,7 @@ final class PostgresSeals implements Seals {
                 List.of(link, lost.seal().run().value(), lost.seal().transaction(), Integer.valueOf(lost.place())));
         values.addAll(List.of(more));
         return session.query(
-                        scope.fill("SELECT ${code}." + function),
+                        template.fill("SELECT ${code}." + function),
                         row -> Optional.ofNullable(row.getString(1)),
                         Parcels.parameters(values.toArray()))
                 .getFirst();
@@ -141,6 +141,6 @@ final class PostgresSeals implements Seals {
 
     /** Writers wait for an orphan's rows, and behind a pooler they could hold every session. */
     private Session session() {
-        return site.server().awaitedCourier();
+        return datasetShard.server().awaitedCourier();
     }
 }

@@ -20,19 +20,19 @@ import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Keyless;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CarriedRule;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
-import dev.switchback.stores.postgres.shard.Refit;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.Regeneration;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,10 +46,10 @@ import java.util.function.Consumer;
  * @param orderCheck fails unless the link's two shards sort its keys alike
  */
 public record PostgresSide(
-        Site site,
+        DatasetShard datasetShard,
         Move move,
         int link,
-        Ending ending,
+        CommitMode ending,
         Takeover takeover,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
@@ -60,7 +60,7 @@ public record PostgresSide(
 
     @Override
     public Shard shard() {
-        return new PostgresShard(site, ending);
+        return new PostgresShard(datasetShard, ending);
     }
 
     @Override
@@ -70,67 +70,73 @@ public record PostgresSide(
 
     @Override
     public Outbox outbox() {
-        return new PostgresOutbox(site, link);
+        return new PostgresOutbox(datasetShard, link);
     }
 
     @Override
     public Decisions decisions() {
-        return new PostgresDecisions(site, link);
+        return new PostgresDecisions(datasetShard, link);
     }
 
     @Override
     public Seals seals() {
-        return new PostgresSeals(site, link, takeover);
+        return new PostgresSeals(datasetShard, link, takeover);
     }
 
     @Override
     public Copies copies() {
-        return new PostgresCopies(site, link);
+        return new PostgresCopies(datasetShard, link);
     }
 
     @Override
     public Contents contents() {
-        return new PostgresContents(site, link, ending);
+        return new PostgresContents(datasetShard, link, ending);
     }
 
     @Override
     public Versions versions() {
-        return new PostgresVersions(site, link);
+        return new PostgresVersions(datasetShard, link);
     }
 
     @Override
     public Ranges ranges() {
-        return new PostgresRanges(site, link);
+        return new PostgresRanges(datasetShard, link);
     }
 
     @Override
     public Tombstones tombstones() {
-        return new PostgresTombstones(new LinkCalls(site, link));
+        return new PostgresTombstones(new LinkCalls(datasetShard, link));
     }
 
     @Override
     public Journal journal() {
-        return new PostgresJournal(new LinkCalls(site, link));
+        return new PostgresJournal(new LinkCalls(datasetShard, link));
     }
 
     @Override
     public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
-        site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
-        return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
+        datasetShard
+                .server()
+                .standbys()
+                .notesOf(datasetShard.names())
+                .clearIfDue(datasetShard.server(), datasetShard.names());
+        return new MoveLooker(datasetShard, asOrdered(orders), link).look(orders, oldFingerprint);
     }
 
     @Override
     public List<Blocker> obstaclesToCutover() {
         String writers = "[]";
         try (Session old = takeover.peerOf().apply(link).server().background()) {
-            if (old.hasRelation(site.names().move() + ".port_writers")) {
-                writers = old.texts(site.names().scope().render("move/move_preparing#writers"))
+            if (old.hasRelation(datasetShard.names().move() + ".port_writers")) {
+                writers = old.texts(datasetShard.names().template().render("move/move_preparing#writers"))
                         .getFirst();
             }
         }
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return Preparing.of(
-                            session, Installed.require(session, site.names()).tables(), writers)
+                            session,
+                            Installed.require(session, datasetShard.names()).tables(),
+                            writers)
                     .againstCutover();
         }
     }
@@ -141,18 +147,18 @@ public record PostgresSide(
             if (!move.isOld()) {
                 newShardCheck.accept(orders);
             }
-            new MoveInstaller(site, asOrdered(orders), attempt).install(orders);
+            new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
         });
     }
 
     @Override
     public void warmCourier() {
-        site.server().warming().courier(site.server(), site.names(), link);
+        datasetShard.server().warming().courier(datasetShard.server(), datasetShard.names(), link);
     }
 
     @Override
     public void warmTraffic(int sessions) {
-        site.server().warming().traffic(site.server(), site.names(), link, sessions);
+        datasetShard.server().warming().traffic(datasetShard.server(), datasetShard.names(), link, sessions);
     }
 
     @Override
@@ -160,56 +166,61 @@ public record PostgresSide(
         if (!move.isOld()) {
             orderCheck.accept(orders);
         }
-        return new MoveInstaller(site, asOrdered(orders), attempt).armTriggers(orders);
+        return new MoveInstaller(datasetShard, asOrdered(orders), attempt).armTriggers(orders);
     }
 
     @Override
     public void shutOutReaders() {
-        new OldReaders(site).shutOutIndexes();
-        new OldReaders(site).shutOut(move.layout().id(), null);
+        new OldReaders(datasetShard).shutOutIndexes();
+        new OldReaders(datasetShard).shutOut(move.layout().id(), null);
     }
 
     @Override
     public void outlastReaders(LockAttempt attempt) {
-        new OldReaders(site).shutOut(move.layout().id(), attempt);
+        new OldReaders(datasetShard).shutOut(move.layout().id(), attempt);
     }
 
     @Override
     public Basis basis() {
-        try (Session session = site.server().foreground()) {
+        try (Session session = datasetShard.server().foreground()) {
             // No verdict covers a row that is in no record.
-            return new Basis(Keyless.fault(session, site.names())
+            return new Basis(Keyless.fault(session, datasetShard.names())
                     .map(Blocker::code)
-                    .orElseGet(() -> session.texts(site.names().scope().render("move/move_fences#basis"))
-                            .getFirst()));
+                    .orElseGet(
+                            () -> session.texts(datasetShard.names().template().render("move/move_fences#basis"))
+                                    .getFirst()));
         }
     }
 
     @Override
     public void requireBasis(Basis ofOld) {
-        try (Session session = site.server().foreground()) {
-            session.texts(site.names().scope().render("move/move_fences#require_basis"), link, ofOld.fingerprint());
+        try (Session session = datasetShard.server().foreground()) {
+            session.texts(
+                    datasetShard.names().template().render("move/move_fences#require_basis"),
+                    link,
+                    ofOld.fingerprint());
         }
     }
 
     @Override
     public boolean build() {
-        Scope scope = site.names().scope().with("layout", move.layout().id());
-        try (Session session = site.server().background()) {
-            if (!session.isTrue(scope.render("move/move_ranges#all_copied"))) {
+        SqlTemplate template =
+                datasetShard.names().template().with("layout", move.layout().id());
+        try (Session session = datasetShard.server().background()) {
+            if (!session.isTrue(template.render("move/move_ranges#all_copied"))) {
                 return false;
             }
         }
-        return Builder.alone(site.server(), site.names(), session -> {
-            if (!session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
+        return Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
+            if (!session.isTrue(template.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
                 return "";
             }
             move.transplant().indexes().forEach(index -> Builder.build(session, index));
             List<String> tables =
-                    Installed.read(session, site.names()).orElseThrow().tables();
+                    Installed.read(session, datasetShard.names()).orElseThrow().tables();
             session.execute("ANALYZE " + String.join(", ", tables));
-            return Facts.agreeOnBuiltIndexes(session, site.names())
-                    + scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
+            return Facts.agreeOnBuiltIndexes(session, datasetShard.names())
+                    + template.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
         });
     }
 
@@ -223,28 +234,28 @@ public record PostgresSide(
         refitFor(orders).run(attempt, swapping -> takeover.allowsSwap(swapping, move, attempt));
     }
 
-    private Refit refitFor(DatasetOrders orders) {
+    private Regeneration refitFor(DatasetOrders orders) {
         Move ordered = asOrdered(orders);
         if (move.isOld() && !Alteration.of(ordered.amendment()).annexes().isEmpty()) {
-            new RowIndexes(site, ordered).build();
+            new RowIndexes(datasetShard, ordered).build();
         }
-        return new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment());
+        return new Regeneration(datasetShard, orders.layout(), ordered.layout(), ordered, ordered.amendment());
     }
 
     @Override
     public boolean carryValues(DatasetOrders orders) {
-        return new OwedValues(site).carrySome(orders, move.isOld(), link, ending);
+        return new OwedValues(datasetShard).carrySome(orders, move.isOld(), link, ending);
     }
 
     @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         Amendment amendment = asOrdered(orders).amendment();
-        Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true, false);
+        CodeVersion owing = new CodeVersion(CodeVersion.FORMAT, CodeVersion.numberOf(amendment), true, false);
         if (Alteration.of(amendment).carried().isEmpty()) {
             return;
         }
-        Builder.alone(site.server(), site.names(), session -> {
-            if (!Stamp.read(session, site.names()).equals(owing)) {
+        Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
+            if (!CodeVersion.read(session, datasetShard.names()).equals(owing)) {
                 return "";
             }
             Alteration.of(amendment).carried().stream()
@@ -252,11 +263,11 @@ public record PostgresSide(
                     .forEach(rule -> add(session, rule, attempt));
             Facts.agree(
                     session,
-                    site.names(),
+                    datasetShard.names(),
                     Alteration.of(amendment).carried().stream()
                             .map(each -> each.rule().key())
                             .toList());
-            return owing.settle(site.names());
+            return owing.settle(datasetShard.names());
         });
     }
 
@@ -264,11 +275,13 @@ public record PostgresSide(
         Optional.ofNullable(rule.index()).ifPresent(index -> Builder.build(session, index));
         List<String> table = List.of(rule.rule().relation());
         for (CarriedRule.Step step : rule.steps()) {
-            site.step(
+            datasetShard.step(
                     table,
-                    Site.LockMode.EVERYONE,
+                    DatasetShard.LockMode.EVERYONE,
                     own -> own.begin("")
-                            .commit((step.scans() ? "" : site.lock(table, Site.LockMode.EVERYONE, attempt))
+                            .commit((step.scans()
+                                            ? ""
+                                            : datasetShard.lock(table, DatasetShard.LockMode.EVERYONE, attempt))
                                     + step.sql()));
         }
     }

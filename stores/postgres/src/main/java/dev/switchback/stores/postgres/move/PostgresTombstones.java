@@ -21,14 +21,14 @@ record PostgresTombstones(LinkCalls calls) implements Tombstones {
 
     @Override
     public Horizon horizon() {
-        Names names = calls.site().names();
+        Names names = calls.datasetShard().names();
         // The first release's functions may still be there, and nothing has been collected under them.
         if (!calls.call("SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), names.move() + ".horizons")
                 .getFirst()) {
             return Horizon.NONE;
         }
         return calls.call(
-                        MoveCode.withFloor(names.scope(), names).render("move/move_tombstones#horizon"),
+                        MoveCode.withFloor(names.template(), names).render("move/move_tombstones#horizon"),
                         row -> new Horizon(
                                 row.getLong(1),
                                 Objects.requireNonNull(Parcels.texts(row, 2)).stream()

@@ -5,12 +5,12 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_ranges.sql. */
-record PostgresVersions(Site site, int link) implements Versions {
+record PostgresVersions(DatasetShard datasetShard, int link) implements Versions {
 
     private static final int VERSIONS_AT_ONCE = 20_000;
 
@@ -50,6 +50,6 @@ record PostgresVersions(Site site, int link) implements Versions {
     }
 
     private LinkCalls calls() {
-        return new LinkCalls(site, link);
+        return new LinkCalls(datasetShard, link);
     }
 }

@@ -4,19 +4,19 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Transplant;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 
 /** Gives a group's tables the indexes that their {@link RowKey}s need, while they are being written. */
-record RowIndexes(Site site, Move move) {
+record RowIndexes(DatasetShard datasetShard, Move move) {
     void build() {
-        boolean built = Builder.alone(site.server(), site.names(), session -> {
+        boolean built = Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
             new Group(move.layout())
-                    .resolve(session, site.names(), move.transplant().wholeRows()).tables().stream()
-                            .flatMap(table -> new RowKey(site.names(), table).indexes().stream())
+                    .resolve(session, datasetShard.names(), move.transplant().wholeRows()).tables().stream()
+                            .flatMap(table -> new RowKey(datasetShard.names(), table).indexes().stream())
                             .forEach(index -> Builder.build(
                                     session,
-                                    new Transplant.Index(index.qualifiedName(), index.create("CONCURRENTLY"))));
+                                    new MoveSchema.Index(index.qualifiedName(), index.create("CONCURRENTLY"))));
             return "";
         });
         if (!built) {

@@ -7,12 +7,12 @@ import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.CommitCode;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds an agent's own writes in the new store open, seals them by move_seal.sql, and has the committer end them. */
-public final class Sealing implements Ending {
+public final class Sealing implements CommitMode {
     private final Committer committer;
     private final String begin;
     private final String seal;
@@ -32,11 +32,11 @@ public final class Sealing implements Ending {
 
     public Sealing(Names names, int link, Committer committer) {
         this.committer = committer;
-        Scope scope = CommitCode.addTo(names.scope(), names).with("link", link);
-        begin = scope.render("move/move_seal#begin_held");
-        seal = scope.render("move/move_seal#seal_held");
-        unseal = scope.fill("SELECT ${code}.unseal(); ROLLBACK");
-        noOrphan = scope.fill("SELECT ${code}.require_no_orphan(${link})");
+        SqlTemplate template = CommitCode.addTo(names.template(), names).with("link", link);
+        begin = template.render("move/move_seal#begin_held");
+        seal = template.render("move/move_seal#seal_held");
+        unseal = template.fill("SELECT ${code}.unseal(); ROLLBACK");
+        noOrphan = template.fill("SELECT ${code}.require_no_orphan(${link})");
     }
 
     @Override

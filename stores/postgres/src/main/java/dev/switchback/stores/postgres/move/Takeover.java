@@ -6,10 +6,10 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.shard.Site;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Takes over a move in whose new store an earlier release has left writes that the old one has yet to judge. Only that release's
  * functions can undo one that is refused, so both stores keep them until none is left.
  *
- * @param site one end of the links
+ * @param datasetShard one end of the links
  * @param peerOf gives a link's other end
  * @param detachedAt writes from before this epoch were abandoned at a detach, and must not reach the old store
  */
-public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
+public record Takeover(DatasetShard datasetShard, IntFunction<DatasetShard> peerOf, Epoch detachedAt) {
     private static final String TEMPLATES = "move/move_takeover#";
 
     /** A write that was written over while it was undone needs another round. */
@@ -36,21 +36,21 @@ public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
 
     /** Whether the swap that this session has begun may replace an earlier release's functions. */
     boolean allowsSwap(Session swapping, Move move, LockAttempt attempt) {
-        Scope scope = site.names().scope();
+        SqlTemplate template = datasetShard.names().template();
         if (move.isOld()) {
-            return swapping.query(scope.render(TEMPLATES + "served_elsewhere"), row -> row.getInt(1)).stream()
+            return swapping.query(template.render(TEMPLATES + "served_elsewhere"), row -> row.getInt(1)).stream()
                     .map(peerOf::apply)
                     .allMatch(Takeover::isTakenOver);
         }
-        swapping.execute(scope.with("waitMs", attempt.patience().toMillis()).render(TEMPLATES + "keep_writers_out"));
+        swapping.execute(template.with("waitMs", attempt.patience().toMillis()).render(TEMPLATES + "keep_writers_out"));
         move.ownLinks().forEach(this::settle);
         return true;
     }
 
-    private static boolean isTakenOver(Site newStore) {
+    private static boolean isTakenOver(DatasetShard newStore) {
         try (Session session = newStore.server().brief()) {
             return !session.hasSchema(newStore.names().move())
-                    || !Stamp.read(session, newStore.names()).isOfEarlierRelease();
+                    || !CodeVersion.read(session, newStore.names()).isOfEarlierRelease();
         }
     }
 
@@ -72,31 +72,31 @@ public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
     }
 
     private boolean hasEntries(int link) {
-        try (Session session = site.server().courier()) {
+        try (Session session = datasetShard.server().courier()) {
             return session.isTrue(
-                    site.names().scope().render(TEMPLATES + "has_entries"), link, detachedAt.value(), link);
+                    datasetShard.names().template().render(TEMPLATES + "has_entries"), link, detachedAt.value(), link);
         }
     }
 
     private Sent take(int link) {
         return call(
-                site,
-                scope().with("steps", Parcels.wrapped("steps")).render(TEMPLATES + "take"),
+                datasetShard,
+                template().with("steps", Parcels.wrapped("steps")).render(TEMPLATES + "take"),
                 row -> new Sent(row.getString(1), Parcels.read(row, 2)),
                 link);
     }
 
     private void carry(int link, Sent sent) {
-        Scope scope = scope();
+        SqlTemplate template = template();
         Refusal refusal = sent.steps() == null
-                ? land(scope.get("parcel"), link, link, sent.parcel())
-                : land(scope.get("parcel") + ", " + Parcels.TEXT, link, link, sent.parcel(), sent.steps());
+                ? land(template.get("parcel"), link, link, sent.parcel())
+                : land(template.get("parcel") + ", " + Parcels.TEXT, link, link, sent.parcel(), sent.steps());
         if (refusal.reasons() == null) {
-            new PostgresOutbox(site, link).clear(sent.parcel());
+            new PostgresOutbox(datasetShard, link).clear(sent.parcel());
         } else {
             call(
-                    site,
-                    scope.render(TEMPLATES + "undo"),
+                    datasetShard,
+                    template.render(TEMPLATES + "undo"),
                     _ -> true,
                     link,
                     sent.parcel(),
@@ -108,7 +108,7 @@ public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
     private Refusal land(String arguments, int link, Object... values) {
         return call(
                 peerOf.apply(link),
-                scope().with("arguments", arguments).render(TEMPLATES + "land"),
+                template().with("arguments", arguments).render(TEMPLATES + "land"),
                 Takeover::refusal,
                 values);
     }
@@ -121,12 +121,12 @@ public record Takeover(Site site, IntFunction<Site> peerOf, Epoch detachedAt) {
         return new Refusal(Parcels.texts(row, 2), Parcels.read(row, 3));
     }
 
-    private Scope scope() {
-        Scope names = site.names().scope();
+    private SqlTemplate template() {
+        SqlTemplate names = datasetShard.names().template();
         return names.with("columns", Parcels.COLUMNS).with("parcel", names.fill(Parcels.ARGUMENT));
     }
 
-    private static <T> T call(Site at, String sql, Session.Row<T> reader, Object... values) {
+    private static <T> T call(DatasetShard at, String sql, Session.Row<T> reader, Object... values) {
         try (Session session = at.server().courier()) {
             return session.query(sql, reader, Parcels.parameters(values)).getFirst();
         }

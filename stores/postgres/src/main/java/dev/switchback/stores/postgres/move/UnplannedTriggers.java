@@ -20,7 +20,7 @@ record UnplannedTriggers(Session session, Names names, Move move) {
         }
         List<LateRule> rules = LateRule.of(move.transplant());
         if (rules.isEmpty()
-                || !session.isTrue(Definitions.scope().render(QUERIES + "is_mentioned"), TriggerDepth.FUNCTION)) {
+                || !session.isTrue(Definitions.template().render(QUERIES + "is_mentioned"), TriggerDepth.FUNCTION)) {
             return List.of();
         }
         List<String> tables = Installed.require(session, names).tables();
@@ -46,6 +46,6 @@ record UnplannedTriggers(Session session, Names names, Move move) {
 
     private boolean isRunByUs(LateRule key) {
         return !session.hasRelation(names.code() + ".carried")
-                || !session.isTrue(names.scope().render(QUERIES + "is_amended"), key.table(), key.name());
+                || !session.isTrue(names.template().render(QUERIES + "is_amended"), key.table(), key.name());
     }
 }

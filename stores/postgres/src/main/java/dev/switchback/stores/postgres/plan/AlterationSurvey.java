@@ -17,10 +17,10 @@ import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
 import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.CarriedRule;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.move.BoundValues;
 import dev.switchback.stores.postgres.shard.Redefiner;
 import dev.switchback.stores.postgres.sql.Names;
@@ -273,7 +273,7 @@ final class AlterationSurvey {
                     "an earlier release made its functions, and kept no note of the tables",
                     "undo the change, so that the agents can upgrade them; then make it again");
         }
-        int amended = Stamp.read(session, names).amendment();
+        int amended = CodeVersion.read(session, names).amendment();
         Predicate<String> isAnnexed =
                 holder -> annexes.stream().anyMatch(annex -> annex.amendment() > amended && annex.brings(holder));
         Changes.Found found = seen.found().without(isAnnexed);
@@ -321,7 +321,7 @@ final class AlterationSurvey {
         if (!request.old().holdsAGroup()
                 || !added.inOldStore()
                 || startsAlike(column)
-                || !session.isTrue(names.scope().render("shard/annexes#is_authority"))) {
+                || !session.isTrue(names.template().render("shard/annexes#is_authority"))) {
             return added;
         }
         String any = "SELECT quote_nullable((SELECT %s FROM %s LIMIT 1))".formatted(column.quoted(), added.table());

@@ -9,8 +9,8 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Redefinition;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Refusals;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ record AmendedBehaviour(Slicing slicing, MoveDesign design, List<Redefinition> f
                 .filter(each -> CODE.contains(each.key().kind()))
                 .map(each -> each.key().holder())
                 .collect(Collectors.toSet());
-        Transplant.of(design.structures())
+        MoveSchema.of(design.structures())
                 .sequences()
                 .forEach(sequence -> new SequenceUses(session, refusals)
                         .requireRoomInBlock(sequence.name(), sequence.limit(), holders::contains));

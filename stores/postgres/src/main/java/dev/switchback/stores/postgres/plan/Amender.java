@@ -14,7 +14,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Carry;
@@ -24,19 +24,19 @@ import dev.switchback.stores.postgres.codegen.Lags;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.PlanCheck;
-import dev.switchback.stores.postgres.shard.Refit;
-import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Regeneration;
 import dev.switchback.stores.postgres.shard.StaleReads;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +69,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     }
 
     private Optional<Amendment> lostAmendmentIn(Session session, MoveOrders move) {
-        return Stamp.readIn(move.design(), session, names())
+        return CodeVersion.readIn(move.design(), session, names())
                 .aheadOf(request.earlier())
                 .map(ahead -> KeptAmendment.toTakeBack(session, names(), request.next(), request.earlier())
                         .orElseThrow(() -> new ProblemException(Problem.refused(List.of(ahead)))));
@@ -82,7 +82,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         // A group maps nothing, so there is nothing more to try.
         boolean maps = !request.old().holdsAGroup();
         if (move != null && !maps) {
-            Transplant design = Transplant.of(move.design().structures());
+            MoveSchema design = MoveSchema.of(move.design().structures());
             alteration = alteration.withRecord(design.record(), design.fields());
         } else if (move != null) {
             Blueprint rehearsed = rehearse(true, request.next(), alteration, this::checkOldStore);
@@ -103,7 +103,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 next,
                 Json.text(alteration),
                 Stream.concat(alreadyFound.stream(), survey.changes().stream()).toList(),
-                Stamp.numberOf(request.earlier()),
+                CodeVersion.numberOf(request.earlier()),
                 noCanary);
     }
 
@@ -112,7 +112,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 request.slicing(),
                 move.design(),
                 alteration.redefinitions().stream()
-                        .filter(each -> each.amendment() > Stamp.numberOf(request.earlier()))
+                        .filter(each -> each.amendment() > CodeVersion.numberOf(request.earlier()))
                         .toList());
         return !behaviour.bringsCode() && move.design().surveyed()
                 ? null
@@ -128,15 +128,15 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
 
     /** Runs the check on the amended tables. */
     private <T> T rehearse(boolean isOld, Layout next, Alteration alteration, BiFunction<Session, Blueprint, T> check) {
-        Amendment amendment = new Amendment(Stamp.numberOf(request.earlier()) + 1, Json.text(alteration));
+        Amendment amendment = new Amendment(CodeVersion.numberOf(request.earlier()) + 1, Json.text(alteration));
         MoveOrders orders = request.move();
         Move move = orders == null ? null : new Move(request.slicing(), isOld, 0, next, orders.design(), amendment);
         Slicing own = orders == null || isOld
                 ? request.slicing().towards(null)
                 : orders.design().slicing();
         StoreSpec store = orders == null || isOld ? request.store() : orders.store();
-        Site site = new Site(inspector.servers().apply(store, 0), names(), own, 0);
-        Refit refit = new Refit(site, request.old(), next, move, amendment);
+        DatasetShard datasetShard = new DatasetShard(inspector.servers().apply(store, 0), names(), own, 0);
+        Regeneration refit = new Regeneration(datasetShard, request.old(), next, move, amendment);
         return inspector.onShard(store, 0, (session, _) -> {
             // One snapshot keeps writers' changes out of the comparisons.
             session.beginSnapshot("", Installed.require(session, names()).tables())
@@ -214,7 +214,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         List<String> key = request.slicing().keyColumns();
         requireNone(
                 session,
-                names().scope()
+                names().template()
                         .with("before", code.oldCode() + ".migration_in_progress_" + side)
                         .with("after", blueprint.pins().records(amended))
                         .with("key", Sql.columns("o.", key))
@@ -253,7 +253,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         if (unselected.isEmpty()) {
             return next;
         }
-        String widened = new Scope()
+        String widened = new SqlTemplate()
                 .with("columns", Sql.columns("t.", unselected))
                 .with("record", record)
                 .with("table", root.name())
@@ -266,9 +266,9 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
 
     private List<String> fieldsOfNew(Session session, Blueprint blueprint) {
         Blueprint.Migration migration = blueprint.migration();
-        return Table.names(
-                new Probe(session, names(), "record", (migration == null ? blueprint.old() : migration.next()).query())
-                        .columns());
+        return Table.names(new QueryDescriber(
+                        session, names(), "record", (migration == null ? blueprint.old() : migration.next()).query())
+                .columns());
     }
 
     private Names names() {

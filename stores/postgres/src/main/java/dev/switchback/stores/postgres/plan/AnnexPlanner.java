@@ -12,21 +12,21 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Annex;
-import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceBlock;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.move.PlannedDefinitions;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +46,7 @@ final class AnnexPlanner {
     private final Inspection.OfAmendment request;
     private final MoveOrders move;
     private final Names names;
-    private final Transplant known;
+    private final MoveSchema known;
 
     AnnexPlanner(Inspector inspector, Inspection.OfAmendment request, MoveOrders move) {
         this.inspector = inspector;
@@ -85,10 +85,11 @@ final class AnnexPlanner {
         TriggerGuard triggers = new TriggerGuard(of(origin.triggers().triggers(), tables));
         String guard = triggers.guard();
         return Optional.of(inspector.onShard(move.store(), 0, (session, _) -> {
-            Cargo cargo = lackedBy(session.begin("ISOLATION LEVEL REPEATABLE READ"), origin.cargo(), tables, blocks);
+            SchemaExport cargo =
+                    lackedBy(session.begin("ISOLATION LEVEL REPEATABLE READ"), origin.cargo(), tables, blocks);
             int release = (int) session.number("SELECT current_setting('server_version_num')::integer / 10000");
             String create = Sql.script(List.of(
-                    sparingWhatIsThere(new Unpacker(session, release, origin, cargo, new Remarks()).statements()),
+                    sparingWhatIsThere(new SchemaImporter(session, release, origin, cargo, new Remarks()).statements()),
                     new TriggerGuard(triggers.triggers().stream()
                                     .filter(cargo.beforeCopy()::contains)
                                     .toList())
@@ -98,11 +99,11 @@ final class AnnexPlanner {
             List<String> objects =
                     cargo.objects().stream().map(Definition::identity).toList();
             return new Annex(
-                    Stamp.numberOf(request.earlier()) + 1,
+                    CodeVersion.numberOf(request.earlier()) + 1,
                     tables,
                     objects,
                     create,
-                    finishing(new Cargo(cargo.objects(), List.of(), List.of(), List.of(), late)),
+                    finishing(new SchemaExport(cargo.objects(), List.of(), List.of(), List.of(), late)),
                     Sql.script(List.of(guard, Sql.lines(blocks, SequenceBlock::capOld))),
                     Sql.script(List.of(triggers.restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
                     blocks.stream().map(SequenceBlock::afterRemoval).toList(),
@@ -113,7 +114,7 @@ final class AnnexPlanner {
     }
 
     private List<SequenceBlock> blocksOrRefusal(Origin origin, Map<String, String> tables) {
-        if (!inOldStore(session -> session.isTrue(names.scope().render("shard/annexes#is_authority")))) {
+        if (!inOldStore(session -> session.isTrue(names.template().render("shard/annexes#is_authority")))) {
             throw ProblemException.refused(
                     "cannot_amend",
                     "a new table or foreign key is carried only while the old store serves",
@@ -149,7 +150,8 @@ final class AnnexPlanner {
     }
 
     /** A new table starts empty, so it has all its indexes at once. */
-    private Cargo lackedBy(Session session, Cargo whole, Map<String, String> tables, List<SequenceBlock> blocks) {
+    private SchemaExport lackedBy(
+            Session session, SchemaExport whole, Map<String, String> tables, List<SequenceBlock> blocks) {
         List<String> sequences = blocks.stream().map(SequenceBlock::name).toList();
         List<Attachment> attachments = of(
                 Stream.concat(whole.beforeCopy().stream(), whole.afterCopy().stream())
@@ -164,7 +166,7 @@ final class AnnexPlanner {
                                 && here.namesake(object).isEmpty()))
                 .toList();
         here.restoreSearchPath();
-        return new Cargo(
+        return new SchemaExport(
                 objects,
                 whole.ownerships().stream()
                         .filter(statement -> sequences.stream().anyMatch(name -> statement.contains(" " + name + " ")))
@@ -185,7 +187,7 @@ final class AnnexPlanner {
         return definitions.closure(roots).stream().map(Definition::identity).toList();
     }
 
-    private String finishing(Cargo cargo) {
+    private String finishing(SchemaExport cargo) {
         return inOldStore(session -> {
             session.begin("").execute("SET LOCAL search_path = ''");
             return new Finishing(session, cargo).rulesAsTheyWere(names);
@@ -205,8 +207,10 @@ final class AnnexPlanner {
                             lexemes.getFirst().start(), lexemes.getLast().end()) + ";";
             return MAKES_WHAT_A_COLUMN_MAY_NEED.matcher(statement).lookingAt()
                     ? "DO "
-                            + Sql.literal(
-                                    new Scope().with("statement", statement).render("shard/annexes#unless_there")) + ";"
+                            + Sql.literal(new SqlTemplate()
+                                    .with("statement", statement)
+                                    .render("shard/annexes#unless_there"))
+                            + ";"
                     : statement;
         });
     }

@@ -5,13 +5,13 @@ import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,10 @@ sealed interface Batches {
 
     /** Some records, or their keys, as the text of an array. With no {@code last} key the shard has no more. */
     record Passed(@Nullable String last, int size, String items) {
-        static Passed read(Session session, Scope scope, String template, @Nullable String after, int size) {
-            String query = scope.with("after", after == null ? "NULL" : literal(after))
+        static Passed read(Session session, SqlTemplate template, String section, @Nullable String after, int size) {
+            String query = template.with("after", after == null ? "NULL" : literal(after))
                     .with("size", size)
-                    .render(template);
+                    .render(section);
             return session.plainQuery(query, row -> new Passed(row.getString(1), row.getInt(2), row.getString(3)))
                     .getFirst();
         }
@@ -41,21 +41,21 @@ sealed interface Batches {
         return key.parent();
     }
 
-    /** With no dollar sign, because a key may hold the quote that a {@link Scope} refuses. */
+    /** With no dollar sign, because a key may hold the quote that a {@link SqlTemplate} refuses. */
     private static String literal(String keys) {
         return "E'" + keys.replace("\\", "\\\\").replace("'", "''").replace("$", "\\x24") + "'";
     }
 
-    /** Within one store: from the real tables to their {@link Shadows}, beginning after the rehearsal's sample. */
+    /** Within one store: from the real tables to their {@link ScratchTables}, beginning after the rehearsal's sample. */
     final class Shadowed implements Batches {
         private final Session session;
-        private final Scope real;
+        private final SqlTemplate real;
         private final Rehearsal.Outcome rehearsed;
         private @Nullable String last;
 
         Shadowed(Session session, Names real, Rehearsal.Outcome rehearsed) {
             this.session = session;
-            this.real = real.scope();
+            this.real = real.template();
             this.rehearsed = rehearsed;
             this.last = Passed.read(
                             session,
@@ -106,7 +106,7 @@ sealed interface Batches {
         }
 
         private String shadowOf(MappedTable table) {
-            return Shadows.nameOf(table.table(), rehearsed.scratchSchema());
+            return ScratchTables.nameOf(table.table(), rehearsed.scratchSchema());
         }
     }
 
@@ -115,7 +115,7 @@ sealed interface Batches {
         private final Inspector inspector;
         private final StoreSpec old;
         private final Names real;
-        private final Scope scope;
+        private final SqlTemplate template;
         private final int newShard;
         private final SampledRecords standIn;
         private int shardsDone;
@@ -125,7 +125,7 @@ sealed interface Batches {
             this.inspector = inspector;
             this.old = old;
             this.real = real;
-            this.scope = real.scope()
+            this.template = real.template()
                     .with("records", standIn.read(real))
                     .with(
                             "goesThere",
@@ -156,7 +156,7 @@ sealed interface Batches {
             Keys.useOwnOperators(session, real, List.of());
             return Passed.read(
                     session,
-                    scope.with("fitting", SampledRecords.fitting(session, real)),
+                    template.with("fitting", SampledRecords.fitting(session, real)),
                     "shard/misfits#next_records",
                     last,
                     SIZE);

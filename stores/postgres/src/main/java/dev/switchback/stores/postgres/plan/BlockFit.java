@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.SequenceState.Holder;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,15 +49,18 @@ record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlo
                 + " MAXVALUE with the highest number that fits, on each old shard; the stores then share the room below it";
         // One that fails for the present value too is about something else.
         List<Check> rejecting =
-                session.records(Holder.scope().render("plan/survey#checks_of_holders"), Check.class, holders).stream()
+                session
+                        .records(Holder.template().render("plan/survey#checks_of_holders"), Check.class, holders)
+                        .stream()
                         .filter(check -> !comesToReject(check, sequence.next(), sequence.next())
                                 && block.firstValues().stream()
                                         .anyMatch(value -> comesToReject(check, sequence.next(), value)))
                         .toList();
         Stream.concat(
                         block.firstValues().stream()
-                                .map(value ->
-                                        Holder.scope().with("value", value).render("plan/survey#without_a_partition"))
+                                .map(value -> Holder.template()
+                                        .with("value", value)
+                                        .render("plan/survey#without_a_partition"))
                                 .flatMap(query -> session.texts(query, holders).stream()),
                         rejecting.stream().filter(Check::partitions).map(Check::label))
                 .distinct()
@@ -73,7 +76,7 @@ record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlo
 
     /** Its other columns are those of some rows of each partition, and of one that is all null. An error counts as a rejection. */
     private boolean comesToReject(Check check, long present, long value) {
-        Scope scope = new Scope()
+        SqlTemplate template = new SqlTemplate()
                 .with("table", check.table())
                 .with("others", String.join(", ", check.others()))
                 .with("column", check.column())
@@ -85,16 +88,16 @@ record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlo
         String samples = Sql.join(
                 " UNION ALL ",
                 parts,
-                part -> scope.with("part", part)
+                part -> template.with("part", part)
                         .with("most", Math.ceilDiv(ROWS_TRIED, parts.size()))
                         .render("plan/survey#some_rows"));
         String rows = check.others().isEmpty()
                 ? "SELECT"
-                : scope.with("samples", samples).render("plan/survey#other_columns");
+                : template.with("samples", samples).render("plan/survey#other_columns");
         session.execute("SAVEPOINT trying");
         try {
             return session.plainQuery(
-                            scope.with("rows", rows).render("plan/survey#comes_to_reject"), row -> row.getBoolean(1))
+                            template.with("rows", rows).render("plan/survey#comes_to_reject"), row -> row.getBoolean(1))
                     .getFirst();
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.REJECTED && e.kind() != StoreException.Kind.FAILED) {

@@ -62,11 +62,11 @@ record Crossings(Remarks remarks) {
                 .flatMap(table -> definitions.withPartitions(table.name()).stream())
                 .toArray(String[]::new);
         Set<String> labels = carried.stream().map(Definition::label).collect(Collectors.toSet());
-        session.records(Definitions.scope().render("plan/survey#dependents"), Dependent.class, (Object) names)
+        session.records(Definitions.template().render("plan/survey#dependents"), Dependent.class, (Object) names)
                 .forEach(dependent -> warnOf(dependent, labels.contains(dependent.label())));
         String[] words = moved.stream().map(Table::shortName).toArray(String[]::new);
         for (Routine routine : session.records(
-                Definitions.scope().render("plan/survey#functions_naming"), Routine.class, names, words)) {
+                Definitions.template().render("plan/survey#functions_naming"), Routine.class, names, words)) {
             String tables = definitions.mentioned(SqlText.mentions(routine.body()), null).stream()
                     .map(Definition::identity)
                     .filter(List.of(names)::contains)

@@ -9,7 +9,7 @@ import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,17 +51,17 @@ public record DirectWriters(Inspector inspector, StoreSpec store, Names names) {
             // A draft's dataset has yet to be adopted.
             return List.of();
         }
-        Scope scope = names.scope().with("name", new Scope().render("codegen/reach#name"));
-        if (!session.isTrue(scope.fill("SELECT to_regclass(${stateName} || '.direct_writers') IS NOT NULL"))) {
+        SqlTemplate template = names.template().with("name", new SqlTemplate().render("codegen/reach#name"));
+        if (!session.isTrue(template.fill("SELECT to_regclass(${stateName} || '.direct_writers') IS NOT NULL"))) {
             throw ProblemException.refused(
                     "not_upgraded",
                     "the shard still has an earlier release's functions, which record no writers",
                     "upgrade every agent, and wait for them to be replaced");
         }
         return Stream.concat(
-                        session.records(scope.render("plan/direct_writers#recorded"), Writer.class).stream()
+                        session.records(template.render("plan/direct_writers#recorded"), Writer.class).stream()
                                 .map(writer -> new Writer(writer.who(), "last on " + writer.how())),
-                        session.records(scope.render("plan/direct_writers#tables"), Writer.class).stream()
+                        session.records(template.render("plan/direct_writers#tables"), Writer.class).stream()
                                 .map(writer -> new Writer(writer.who(), "by " + writer.how())))
                 .toList();
     }

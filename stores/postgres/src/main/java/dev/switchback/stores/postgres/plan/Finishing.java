@@ -4,16 +4,16 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the statements that give the new store its last rules at contract. The session is an old shard's, with no search path. */
-record Finishing(Session session, Cargo cargo) {
+record Finishing(Session session, SchemaExport cargo) {
     private static final String TEMPLATES = "plan/finishing#";
 
     /** @param statement adds it to a partitioned table, once each partition has it */
@@ -41,17 +41,17 @@ record Finishing(Session session, Cargo cargo) {
                 .toArray(String[]::new);
         return Sql.script(List.of(
                 rules(),
-                Sql.script(session.texts(new Scope().render(TEMPLATES + "starts"), sequences)),
+                Sql.script(session.texts(new SqlTemplate().render(TEMPLATES + "starts"), sequences)),
                 keys.isEmpty()
                         ? ""
-                        : names.scope()
+                        : names.template()
                                 .with("keys", Sql.literal(Json.text(keys)))
                                 .render(TEMPLATES + "validate_later")));
     }
 
     private List<Attachment> onLeaves(Attachment rule) {
         return rule.kind() == Attachment.Kind.FOREIGN_KEY && rule.partitioned() && rule.valid()
-                ? session.texts(new Scope().render(TEMPLATES + "leaves"), rule.relation()).stream()
+                ? session.texts(new SqlTemplate().render(TEMPLATES + "leaves"), rule.relation()).stream()
                         .map(rule::onPartition)
                         .toList()
                 : List.of(rule);

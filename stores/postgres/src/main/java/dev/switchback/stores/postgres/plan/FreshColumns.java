@@ -42,8 +42,8 @@ public final class FreshColumns {
         }
         // The agent's step begins with this row's lock, so the functions are not replaced under the question.
         session.begin("")
-                .execute(names.scope().fill("SET LOCAL lock_timeout = '10s'; SELECT FROM ${state}.state FOR SHARE"));
-        List<String> altered = session.texts(names.scope().render("shard/changes#unfollowed_columns"));
+                .execute(names.template().fill("SET LOCAL lock_timeout = '10s'; SELECT FROM ${state}.state FOR SHARE"));
+        List<String> altered = session.texts(names.template().render("shard/changes#unfollowed_columns"));
         session.commit("");
         return altered;
     }

@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Set;
 
 /** Keys are hashed and sent as UTF-8, so one with a byte that is no character would stop a move's copy. */
@@ -29,9 +29,9 @@ final class KeyBytes {
             if (!root.key().contains(column.name()) || ALWAYS_ASCII.contains(Keys.valueTypeOf(column))) {
                 continue;
             }
-            Scope scope = new Scope().with("table", root.name()).with("column", column.quoted());
-            session.execute("DO " + Sql.literal(scope.render("plan/key_bytes#search")));
-            session.texts(scope.render("plan/key_bytes#found"))
+            SqlTemplate template = new SqlTemplate().with("table", root.name()).with("column", column.quoted());
+            session.execute("DO " + Sql.literal(template.render("plan/key_bytes#search")));
+            session.texts(template.render("plan/key_bytes#found"))
                     .forEach(key -> refusals.add(
                             "key_not_unicode",
                             "the key " + root.name() + "." + column.name()

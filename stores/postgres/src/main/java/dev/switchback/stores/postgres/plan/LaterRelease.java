@@ -5,7 +5,7 @@ import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +28,7 @@ public record LaterRelease(int number, Set<String> keywords) {
     }
 
     /** The cargo with quotes around each name that has become a keyword. Refuses what would fail only once there are rows. */
-    public Cargo adapt(Cargo cargo, Session inOld, Definitions definitions, Refusals refusals) {
+    public SchemaExport adapt(SchemaExport cargo, Session inOld, Definitions definitions, Refusals refusals) {
         LaterRelease old = of(inOld);
         if (old.number() < WITH_SAFE_SEARCH_PATH && number >= WITH_SAFE_SEARCH_PATH) {
             requireOwnSearchPaths(cargo, definitions, refusals);
@@ -38,7 +38,7 @@ public record LaterRelease(int number, Set<String> keywords) {
         return fresh.isEmpty() ? cargo : cargo.rewritten(sql -> SqlText.quoting(sql, fresh));
     }
 
-    private void requireOwnSearchPaths(Cargo cargo, Definitions definitions, Refusals refusals) {
+    private void requireOwnSearchPaths(SchemaExport cargo, Definitions definitions, Refusals refusals) {
         List<Definition> used = Stream.concat(
                         Stream.concat(cargo.beforeCopy().stream(), cargo.afterCopy().stream())
                                 .filter(each ->

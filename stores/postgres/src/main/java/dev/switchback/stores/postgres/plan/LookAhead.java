@@ -12,8 +12,8 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -82,7 +82,7 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
             Session session, Blueprint blueprint, StoreSpec store, int shard, Batches source, long sampled) {
         long began = System.nanoTime();
         Names scratch = blueprint.keys().names();
-        session.execute(blueprint.scope().render("shard/misfits#try_function"));
+        session.execute(blueprint.template().render("shard/misfits#try_function"));
         List<String> locked = lockedAgainstWriters(session, store, shard);
         int most = MisfitList.shareOf(store.shards().size());
         long tried = sampled;
@@ -115,7 +115,7 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
     private static String noteViolators(Blueprint blueprint, ForeignKey key, String parent, int limit) {
         Expansion expansion = Objects.requireNonNull(blueprint.migration()).expansion();
         return blueprint
-                .scope()
+                .template()
                 .with("reason", Sql.literal("it violates foreign key constraint \"" + key.name() + "\""))
                 .with(
                         "key",
@@ -139,9 +139,9 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
 
     /** Another session sees only the tables that the rehearsal did not make. */
     private List<String> lockedAgainstWriters(Session session, StoreSpec store, int shard) {
-        Object held = session.texts(new Scope().render("shard/misfits#locked_against_writers"))
+        Object held = session.texts(new SqlTemplate().render("shard/misfits#locked_against_writers"))
                 .toArray(String[]::new);
         return inspector.onShard(
-                store, shard, (other, _) -> other.texts(new Scope().render("shard/misfits#tables_among"), held));
+                store, shard, (other, _) -> other.texts(new SqlTemplate().render("shard/misfits#tables_among"), held));
     }
 }

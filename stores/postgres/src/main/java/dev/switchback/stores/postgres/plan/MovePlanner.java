@@ -22,10 +22,10 @@ import dev.switchback.stores.postgres.codegen.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.MoveCode;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.move.PlannedDefinitions;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.sql.Names;
@@ -56,8 +56,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
             List<DatabaseTraits> databases,
             List<SequenceBlock> blocks,
             Remarks remarks) {
-        Destination.Outcome rehearse(Session session, int newShard, List<Origin.Sample> samples) {
-            return new Destination(session, request, request.slicing().towards(slicing), origins.getFirst(), blocks)
+        NewShardRehearsal.Outcome rehearse(Session session, int newShard, List<Origin.Sample> samples) {
+            return new NewShardRehearsal(
+                            session, request, request.slicing().towards(slicing), origins.getFirst(), blocks)
                     .rehearse(databases.get(newShard).release(), samples);
         }
     }
@@ -107,8 +108,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         // The rehearsal would ask this too, but only once the rest had been mended.
         refusals.throwIfAnyWith(() -> inspector.onEveryShard(
                 target,
-                (session, _) ->
-                        new Unpacker(session.begin(""), release.number(), origin, origin.cargo(), new Remarks())));
+                (session, _) -> new SchemaImporter(
+                        session.begin(""), release.number(), origin, origin.cargo(), new Remarks())));
         // After cutover the old store is given each new value too.
         inspector.onShard(store, 0, (session, shard) -> {
             new BlockFit(session.begin(""), origin.sequences(), blocks)
@@ -144,20 +145,20 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
             return shard;
         });
         List<Origin.Sample> samples = request.layout().holdsAGroup() ? List.of() : samples(slicing, origin);
-        List<Destination.Outcome> outcomes = inspector.onEveryShard(
+        List<NewShardRehearsal.Outcome> outcomes = inspector.onEveryShard(
                 target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
         requireAlike(
                 target,
                 outcomes.stream().map(MovePlanner::fingerprints).toList(),
                 "give every new shard the same objects and roles");
-        Destination.Outcome outcome = outcomes.getFirst();
+        NewShardRehearsal.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
         groundwork.blocks().forEach(block -> remarks.note(block.note()));
         if (request.layout().holdsAGroup()) {
             remarks.note(MoveCode.LIMITS);
         }
 
-        Transplant transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
+        MoveSchema transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
         long records = groundwork.origins().stream()
                 .flatMap(each -> each.mapping().roots().stream())
                 .mapToLong(root -> root.table().rows())
@@ -258,13 +259,16 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 sample -> slicing.shards() > 1 && sample.size() > 0 ? Inspector.ENOUGH_SAMPLED : sample.size());
     }
 
-    private Transplant transplant(
-            Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks, List<PlannedFact> definitions) {
+    private MoveSchema transplant(
+            Origin origin,
+            NewShardRehearsal.Outcome outcome,
+            List<SequenceBlock> blocks,
+            List<PlannedFact> definitions) {
         List<Long> leastEpochs = inspector.onEveryShard(
                 request.store(),
                 (session, _) -> LeastEpoch.of(session, Names.of(request.plan().dataset())));
-        return new Transplant(
-                Transplant.FORMAT,
+        return new MoveSchema(
+                MoveSchema.FORMAT,
                 origin.keyColumns(),
                 origin.mapping().fields(),
                 origin.fields(),
@@ -274,7 +278,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         .toList(),
                 Stream.concat(
                                 origin.cargo().afterCopy().stream()
-                                        .map(index -> new Transplant.Index(
+                                        .map(index -> new MoveSchema.Index(
                                                 index.qualifiedName(),
                                                 index.sql()
                                                         .replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY"))),
@@ -287,7 +291,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 wholeRows(origin, outcome),
                 definitions,
                 Collections.max(leastEpochs),
-                new Transplant.Demands(
+                new MoveSchema.Demands(
                         origin.sortedKeys(),
                         settingsOf(origin).names(),
                         WholeDatabase.isHeldBy(request.layout()),
@@ -295,7 +299,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */
-    private Map<String, String> wholeRows(Origin origin, Destination.Outcome outcome) {
+    private Map<String, String> wholeRows(Origin origin, NewShardRehearsal.Outcome outcome) {
         Blueprint rehearsed = outcome.blueprint();
         if (rehearsed == null) {
             return Group.rowDefinitions(origin.mapping());
@@ -307,7 +311,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         return rows;
     }
 
-    private static Map<String, String> fingerprints(Destination.Outcome outcome) {
+    private static Map<String, String> fingerprints(NewShardRehearsal.Outcome outcome) {
         Map<String, String> all = new TreeMap<>();
         outcome.missing().forEach(label -> all.put(label, ""));
         all.put("what must be created", outcome.create());

@@ -2,9 +2,9 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.spec.StoreSpec;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +13,13 @@ import java.util.List;
 final class MoveSteps {
     private MoveSteps() {}
 
-    static List<PlanPreview.Step> of(StoreSpec from, StoreSpec to, Mapping old, Transplant transplant) {
+    static List<PlanPreview.Step> of(StoreSpec from, StoreSpec to, Mapping old, MoveSchema transplant) {
         List<String> expand = new ArrayList<>(List.of(on(everyShard(to), transplant.create())));
         for (int shard = 0; shard < to.shards().size(); shard++) {
             expand.add(on(to.shardName(shard), transplant.createOnShard().get(shard)));
         }
         expand.add(on(everyShard(from), transplant.guardOld()));
-        String drop = Doomed.dropStatements(Doomed.tables(old.tableNames()));
+        String drop = DropTarget.dropStatements(DropTarget.tables(old.tableNames()));
         return List.of(
                 step(
                         "expand",
@@ -33,7 +33,7 @@ final class MoveSteps {
                         "copies the records in short chunks, then builds the secondary indexes",
                         "none",
                         true,
-                        List.of(on(everyShard(to), Sql.lines(transplant.indexes(), Transplant.Index::create)))),
+                        List.of(on(everyShard(to), Sql.lines(transplant.indexes(), MoveSchema.Index::create)))),
                 step("verify", "compares every record in both stores", "none", true, List.of()),
                 step(
                         "cutover",

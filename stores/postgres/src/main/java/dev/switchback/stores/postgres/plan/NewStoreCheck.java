@@ -8,8 +8,8 @@ import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -25,13 +25,13 @@ public final class NewStoreCheck {
     private final Inspector inspector;
     private final Inspection.OfReattach request;
     private final Names names;
-    private final Transplant transplant;
+    private final MoveSchema transplant;
 
     public NewStoreCheck(Inspector inspector, Inspection.OfReattach request) {
         this.inspector = inspector;
         this.request = request;
         this.names = Names.of(request.dataset());
-        this.transplant = Transplant.of(request.move().design().structures());
+        this.transplant = MoveSchema.of(request.move().design().structures());
     }
 
     /** Before a detached store is attached again. One that does not answer is checked when it does, shard by shard. */
@@ -40,7 +40,7 @@ public final class NewStoreCheck {
         Refusals.throwIfAny(inspector
                 .onEveryShard(
                         request.store(),
-                        (session, _) -> Stamp.readIn(request.move().design(), session, names)
+                        (session, _) -> CodeVersion.readIn(request.move().design(), session, names)
                                 .aheadOf(request.amendment()))
                 .stream()
                 .flatMap(Optional::stream)
@@ -113,7 +113,7 @@ public final class NewStoreCheck {
     }
 
     private List<String> sortedKeys() {
-        Transplant.Demands demands = transplant.demands();
+        MoveSchema.Demands demands = transplant.demands();
         return demands == null ? textKeys() : demands.sortedKeys();
     }
 

@@ -7,20 +7,20 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Resolver;
-import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.move.BoundValues;
@@ -28,8 +28,8 @@ import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +51,8 @@ record Origin(
         List<Column> keyColumns,
         Mapping mapping,
         List<Field> fields,
-        List<Doomed> doomed,
-        Cargo cargo,
+        List<DropTarget> doomed,
+        SchemaExport cargo,
         Remainder remainder,
         String lastRules,
         Map<String, String> mends,
@@ -71,22 +71,22 @@ record Origin(
         List<Field> remembered =
                 ofAGroup ? List.of() : Installed.require(session, real).fields();
         session.begin("ISOLATION LEVEL REPEATABLE READ");
-        Names scratch = Names.of(Shadows.freshSchema());
+        Names scratch = Names.of(ScratchTables.freshSchema());
         session.execute("CREATE SCHEMA " + scratch.state());
         if (ofAGroup) {
             new Group(request.layout()).requireMovable(session);
         }
-        Mapping old =
-                Resolver.plain(session, scratch, request.slicing().keyColumns()).resolve(request.layout(), null);
+        Mapping old = LayoutResolver.plain(session, scratch, request.slicing().keyColumns())
+                .resolve(request.layout(), null);
         List<Field> fields = Field.of(old, remembered);
         List<Column> keyColumns = ofAGroup
                 ? Group.KEY
                 : Keys.installed(session, real, request.slicing()).columns();
-        List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
+        List<DropTarget> doomed = DropTarget.of(session, request.layout(), request.plan());
         Refusals refusals = new Refusals();
         PlanCheck.oldColumnsAreInTheRecord(old, (_, _) -> true, refusals);
         for (MappedTable table : old.tables()) {
-            session.texts(new Scope().render("plan/survey#triggers_set_apart"), table.name())
+            session.texts(new SqlTemplate().render("plan/survey#triggers_set_apart"), table.name())
                     .forEach(trigger -> refusals.add(
                             "unsupported_table",
                             "the trigger " + trigger + " is not enabled as it is on " + table.name()
@@ -107,7 +107,7 @@ record Origin(
 
         List<String> moved = old.tableNames();
         List<String> kept = moved.stream()
-                .filter(table -> !doomed.contains(new Doomed(table, null)))
+                .filter(table -> !doomed.contains(new DropTarget(table, null)))
                 .toList();
         // The search path comes back when the transaction is rolled back.
         Definitions definitions = new Definitions(
@@ -120,14 +120,14 @@ record Origin(
         List<Definition> needed = new ArrayList<>(definitions.of(fieldTypes));
         needed.addAll(namedByTheLayout(definitions, request, fields));
         needed.addAll(definitions.of(remainder.objects()));
-        Packer packer = new Packer(
+        SchemaExporter packer = new SchemaExporter(
                 definitions,
                 old,
                 remainder.viewNames(),
                 doomed,
                 request.slicing().towards(target),
                 remarks);
-        Cargo cargo = release.adapt(packer.pack(attachments, needed), session, definitions, refusals);
+        SchemaExport cargo = release.adapt(packer.pack(attachments, needed), session, definitions, refusals);
         refusals.throwIfAny();
         if (!WholeDatabase.isHeldBy(request.layout())) {
             new Crossings(remarks)
@@ -141,7 +141,7 @@ record Origin(
         for (String table : kept.stream()
                 .flatMap(name -> definitions.withPartitions(name).stream())
                 .toList()) {
-            session.texts(new Scope().render("plan/survey#server_bound"), table)
+            session.texts(new SqlTemplate().render("plan/survey#server_bound"), table)
                     .forEach(what -> remarks.warn(
                             "not_carried",
                             what + " is not carried over",
@@ -160,7 +160,7 @@ record Origin(
                 ofAGroup ? finishing.rulesAsTheyWere(real) : finishing.rules(),
                 session
                         .query(
-                                new Scope().render("plan/survey#mends"),
+                                new SqlTemplate().render("plan/survey#mends"),
                                 row -> Map.entry(row.getString(1), row.getString(2)))
                         .stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
@@ -177,7 +177,7 @@ record Origin(
                 .execute(SampledRecords.pinFormats());
         Keys.useOwnOperators(session, names, List.of());
         return session.records(
-                        names.scope()
+                        names.template()
                                 .with("sample", Rehearsal.SAMPLE)
                                 .with("records", standIn.read(names))
                                 .with("fitting", SampledRecords.fitting(session, names))
@@ -218,7 +218,7 @@ record Origin(
     }
 
     private static List<SequenceState> sequences(
-            Session session, Names real, Cargo cargo, Mapping old, Remarks remarks) {
+            Session session, Names real, SchemaExport cargo, Mapping old, Remarks remarks) {
         List<String> moved = old.tableNames();
         Map<Boolean, List<SequenceState.Draw>> draws = SequenceState.Draw.all(session).stream()
                 .collect(Collectors.partitioningBy(draw -> moved.contains(draw.table())));
@@ -247,7 +247,7 @@ record Origin(
 
     /** A child table's own key counts too, because it orders the record's array. */
     private static Stream<String> sortedKeys(Session session, MappedTable table) {
-        return session.texts(new Scope().render("plan/survey#sorted_by_default"), table.name()).stream()
+        return session.texts(new SqlTemplate().render("plan/survey#sorted_by_default"), table.name()).stream()
                 .filter(table.identity()::contains)
                 .map(column -> table.name() + "." + column);
     }

@@ -6,11 +6,11 @@ import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Resolver;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -32,7 +32,7 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
         if (request.layout().holdsAGroup()) {
             return;
         }
-        List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
+        List<DropTarget> doomed = DropTarget.of(session, request.layout(), request.plan());
         for (TableSpec spec : request.layout().tables()) {
             Table table = Table.require(session, spec.name());
             if (isLeaving(request, doomed, table.name())
@@ -45,7 +45,7 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
         }
     }
 
-    private static boolean isLeaving(Inspection.OfPlan request, List<Doomed> doomed, String table) {
+    private static boolean isLeaving(Inspection.OfPlan request, List<DropTarget> doomed, String table) {
         return request.target() != null
                 || doomed.stream().anyMatch(each -> each.table().equals(table));
     }
@@ -54,8 +54,8 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
         Names names = Names.of(request.plan().dataset());
         session.begin("");
         Keys keys = Keys.installed(session, names, request.slicing());
-        Mapping old =
-                Resolver.plain(session, names, request.slicing().keyColumns()).resolve(request.layout(), null);
+        Mapping old = LayoutResolver.plain(session, names, request.slicing().keyColumns())
+                .resolve(request.layout(), null);
         int most = MisfitList.shareOf(request.store().shards().size());
         Map<String, Misfits.Entry> found = new LinkedHashMap<>();
         for (MappedTable child : leavingChildren(session, old)) {
@@ -71,7 +71,7 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
     }
 
     private List<MappedTable> leavingChildren(Session session, Mapping old) {
-        List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
+        List<DropTarget> doomed = DropTarget.of(session, request.layout(), request.plan());
         return old.tables().stream()
                 .filter(table -> !table.equals(old.root()))
                 .filter(table -> isLeaving(request, doomed, table.name()))
@@ -84,7 +84,7 @@ public record Orphans(Inspection.OfPlan request, long deadlineNanos) {
         if (millis < 1) {
             return null;
         }
-        String query = keys.scope()
+        String query = keys.template()
                 .with("key", keys.of("t.", child.key()))
                 .with("table", child.name())
                 .with("columns", Sql.columns("t.", child.key()))

@@ -5,8 +5,8 @@ import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Replacement;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +70,7 @@ record OverwrittenTraits(Session session, String create) {
                 .toArray(String[]::new);
         return text + "\n"
                 + Sql.lines(
-                        session.texts(new Scope().render("shard/replace#bodies"), called),
+                        session.texts(new SqlTemplate().render("shard/replace#bodies"), called),
                         body -> withCalled(Sql.join(";\n", SqlText.statements(body), SqlText::joined) + ";", seen));
     }
 
@@ -85,7 +85,7 @@ record OverwrittenTraits(Session session, String create) {
         if (grants.isEmpty()) {
             return false;
         }
-        String rights = new Scope().render("shard/replace#rights");
+        String rights = new SqlTemplate().render("shard/replace#rights");
         session.execute("SAVEPOINT rights;" + replacement.likeness(session)
                 + Replacement.ownersRights(session, replacement.table(), replacement.staged()));
         List<String> before = session.texts(rights, replacement.staged());

@@ -5,8 +5,8 @@ import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -114,13 +114,13 @@ record ReadSettings(List<String> names) {
 
     private List<Value> valuesIn(Session session) {
         return session.records(
-                new Scope()
+                new SqlTemplate()
                         .with(
                                 "givenToRole",
-                                new Scope().with("setting", "name").render("model/conversions#given_to_role"))
+                                new SqlTemplate().with("setting", "name").render("model/conversions#given_to_role"))
                         .with(
                                 "holder",
-                                new Scope().with("setting", "name").render("plan/surroundings#holder_of_setting"))
+                                new SqlTemplate().with("setting", "name").render("plan/surroundings#holder_of_setting"))
                         .with("names", Sql.textArray(names))
                         .render("plan/surroundings#settings"),
                 Value.class);

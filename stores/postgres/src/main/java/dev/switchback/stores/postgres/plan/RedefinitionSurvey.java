@@ -7,12 +7,12 @@ import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.Changes.Redefined;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
-import dev.switchback.stores.postgres.model.Stamp;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -182,7 +182,7 @@ final class RedefinitionSurvey {
         if (move != null
                 && change.kind().equals("sequence")
                 && change.was() == null
-                && Transplant.of(move.design().structures()).sequences().stream()
+                && MoveSchema.of(move.design().structures()).sequences().stream()
                         .noneMatch(sequence -> sequence.name().equals(change.holder()))) {
             refusals.add(
                     "cannot_amend",
@@ -336,6 +336,6 @@ final class RedefinitionSurvey {
     }
 
     private int number() {
-        return Stamp.numberOf(request.earlier()) + 1;
+        return CodeVersion.numberOf(request.earlier()) + 1;
     }
 }

@@ -9,12 +9,12 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Resolver;
-import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
@@ -29,15 +29,15 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
-import dev.switchback.stores.postgres.shard.HandoverCheck;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.StaleReads;
+import dev.switchback.stores.postgres.shard.TableSwapCheck;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,10 +64,10 @@ public record Rehearsal(
             Optional<Blocker> dependents,
             String scratchSchema,
             boolean lockedRealTables,
-            Remarks handover) {}
+            Remarks tableSwap) {}
 
     public static Outcome run(Session session, Inspection.OfPlan request) {
-        String id = Shadows.freshSchema();
+        String id = ScratchTables.freshSchema();
         try {
             return run(session, request, id);
         } catch (ProblemException e) {
@@ -85,19 +85,19 @@ public record Rehearsal(
                 request.slicing(),
                 Keys.installed(session, real, request.slicing()).columns());
         session.execute(Installer.createState(keys, request.layout().id()));
-        Mapping old =
-                Resolver.plain(session, names, request.slicing().keyColumns()).resolve(request.layout(), null);
+        Mapping old = LayoutResolver.plain(session, names, request.slicing().keyColumns())
+                .resolve(request.layout(), null);
         List<Replacement> replacements =
                 Staging.of(session, request.layout(), plan).replacements();
-        List<Doomed> doomed = Doomed.of(session, request.layout(), plan);
-        Optional<Blocker> dependents = Doomed.dependents(
+        List<DropTarget> doomed = DropTarget.of(session, request.layout(), plan);
+        Optional<Blocker> dependents = DropTarget.dependents(
                 session,
                 real,
                 doomed.stream()
                         .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
                         .toList());
 
-        boolean shadowed = Shadows.create(session, request.layout(), plan, id);
+        boolean shadowed = ScratchTables.create(session, request.layout(), plan, id);
         if (shadowed) {
             OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(session, old, table, id)));
         }
@@ -116,23 +116,23 @@ public record Rehearsal(
         Conversions.requireSettings(session, expansion.replacements(), plan.create());
         Layout next = request.layout().successor(nextId, plan);
         Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
-        Remarks handover = new Remarks();
+        Remarks tableSwap = new Remarks();
         if (!replacements.isEmpty()) {
             // Of the real tables, because their copies have no views, triggers or keys that point at them.
-            HandoverCheck check = HandoverCheck.of(session, replacements, expansion);
+            TableSwapCheck check = TableSwapCheck.of(session, replacements, expansion);
             check.require();
             check.tryOut(id);
-            handover = check.remarks();
-            new Resolver(session, names, request.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
+            tableSwap = check.remarks();
+            new LayoutResolver(session, names, request.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
                     .resolve(Staging.asAfterContract(session, expansion.replacements(), next, alone.old()), null);
         }
         Blueprint blueprint = alone.beside(session, next, expansion, false);
         Rehearsal sample = of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK);
         new StaleReads(session, new Lags(session, old, blueprint).all()).requireNone();
-        return new Outcome(sample, old, blueprint, dependents, id, !shadowed, handover);
+        return new Outcome(sample, old, blueprint, dependents, id, !shadowed, tableSwap);
     }
 
-    private static void requireSafeguards(Session session, Mapping old, List<Doomed> doomed, Expansion expansion) {
+    private static void requireSafeguards(Session session, Mapping old, List<DropTarget> doomed, Expansion expansion) {
         List<String> ownNames = expansion.newTables().stream()
                 .filter(table -> !Staging.stagedNames(expansion.replacements()).containsValue(table))
                 .toList();
@@ -150,7 +150,7 @@ public record Rehearsal(
             new Generator(blueprint).createFunctions(session);
             new HiddenDependencies(session, blueprint.keys().names())
                     .requireNoneInTheNewLayout(Facts.sqlOf(Objects.requireNonNull(blueprint.next())));
-            session.execute(blueprint.scope().with("sample", sample).render("shard/shard#rehearse"));
+            session.execute(blueprint.template().with("sample", sample).render("shard/shard#rehearse"));
             return Json.read(
                     session.texts("SELECT " + blueprint.keys().names().code() + ".rehearse()")
                             .getFirst(),
@@ -163,12 +163,12 @@ public record Rehearsal(
     /** LIKE has made the copy's checks valid, also those that old rows may break. */
     private static String fill(Session session, Mapping real, MappedTable table, String schema) {
         List<Table.Column> writable = table.table().writable();
-        String shadow = Shadows.nameOf(table.table(), schema);
+        String shadow = ScratchTables.nameOf(table.table(), schema);
         List<Attachment> unvalidated = Replacement.attachments(session, List.of(table.name())).stream()
                 .filter(each -> each.isUnvalidatedCheck() && each.relation().equals(table.name()))
                 .toList();
         return Sql.lines(unvalidated, check -> check.dropConstraintFrom(shadow))
-                + new Scope()
+                + new SqlTemplate()
                         .with("shadow", shadow)
                         .with("table", table.name())
                         .with("columns", Sql.columns("", Table.names(writable)))

@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.catalog.WholeDatabase.Preparation;
 import dev.switchback.stores.postgres.catalog.WholeDatabase.View;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Cargo;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.List;
@@ -45,11 +45,11 @@ record Remainder(List<Definition.Address> objects, List<View> views, List<Prepar
     }
 
     /** Like an index, each is built from the copied rows, and after those that it reads. */
-    List<Transplant.Index> refreshes(Cargo cargo) {
+    List<MoveSchema.Index> refreshes(SchemaExport cargo) {
         return cargo.objects().stream()
                 .map(Definition::identity)
                 .filter(name -> views.contains(new View(name, true)))
-                .map(name -> new Transplant.Index(name, "REFRESH MATERIALIZED VIEW " + name + ";"))
+                .map(name -> new MoveSchema.Index(name, "REFRESH MATERIALIZED VIEW " + name + ";"))
                 .toList();
     }
 

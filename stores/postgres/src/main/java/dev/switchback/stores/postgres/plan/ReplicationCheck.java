@@ -4,9 +4,9 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
-import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
@@ -22,7 +22,7 @@ public record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
 
     /** For a step that makes no table but ours. */
     public static void ofOurOwnTables(Inspector inspector, StoreSpec store) {
-        require(inspector, store, session -> Neighbours.subscribersAtRisk(session, List.of(), List.of()));
+        require(inspector, store, session -> DumpAndPublicationRights.subscribersAtRisk(session, List.of(), List.of()));
     }
 
     private static void require(Inspector inspector, StoreSpec store, Function<Session, List<Blocker>> check) {
@@ -41,7 +41,7 @@ public record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
         require(
                 inspector,
                 request.store(),
-                session -> Neighbours.subscribersAtRisk(
+                session -> DumpAndPublicationRights.subscribersAtRisk(
                         session, names(request.plan().tables()), widened));
     }
 
@@ -57,12 +57,12 @@ public record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
                 inspector,
                 request.store(),
                 session -> Stream.concat(
-                                Neighbours.subscribersAtRisk(session, List.of(), List.of()).stream(),
+                                DumpAndPublicationRights.subscribersAtRisk(session, List.of(), List.of()).stream(),
                                 Subscriptions.inTheWay(session, moved).stream())
                         .toList());
         List<String> made = Stream.concat(moved.stream(), names(request.plan().tables()).stream())
                 .toList();
-        require(inspector, target, session -> Neighbours.subscribersAtRisk(session, made, List.of()));
+        require(inspector, target, session -> DumpAndPublicationRights.subscribersAtRisk(session, made, List.of()));
     }
 
     private static List<String> names(List<TableSpec> tables) {

@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.FillCode;
@@ -71,7 +71,7 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                                         : "; the new tables take the old ones' names"),
                         "ACCESS EXCLUSIVE for a moment",
                         false,
-                        List.of(Doomed.dropStatements(migration.expansion().doomed()))));
+                        List.of(DropTarget.dropStatements(migration.expansion().doomed()))));
     }
 
     private PlanPreview.Step step(String name, String does, String locks, boolean reversible, List<String> sql) {
@@ -106,7 +106,7 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                         + " has no index on its record_key, so each read and write scans it."));
         Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
         blueprint.droppedTables().forEach(table -> noteWhatGoesWith(blueprint, table, migration.expansion(), notes));
-        notes.addAll(rehearsal.handover().notes());
+        notes.addAll(rehearsal.tableSwap().notes());
         migration.expansion().heldBack().stream()
                 .filter(key -> !migration.next().has(key.parent()))
                 .forEach(key ->

@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
 import java.util.List;
 
@@ -17,7 +17,7 @@ import java.util.List;
  * @param newTables those that do not take an old one's name, and with it its policies and triggers
  */
 record Safeguards(Session session, List<Table> giving, Collection<String> newTables) {
-    static Safeguards of(Session session, Mapping old, List<Doomed> doomed, Collection<String> newTables) {
+    static Safeguards of(Session session, Mapping old, List<DropTarget> doomed, Collection<String> newTables) {
         return new Safeguards(
                 session,
                 old.tables().stream()
@@ -47,7 +47,7 @@ record Safeguards(Session session, List<Table> giving, Collection<String> newTab
     /** For a plan within one store. A move has {@code TriggerGuard}. */
     void triggersFireOnce(Refusals refusals) {
         session.texts(
-                        new Scope().render("plan/safeguards#doubled_triggers"),
+                        new SqlTemplate().render("plan/safeguards#doubled_triggers"),
                         newTables.toArray(String[]::new),
                         giving.stream().map(Table::name).toArray(String[]::new))
                 .forEach(

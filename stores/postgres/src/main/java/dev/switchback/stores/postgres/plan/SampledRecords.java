@@ -9,8 +9,8 @@ import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -70,7 +70,7 @@ record SampledRecords(RecordForm old, RecordForm form) {
 
     /** The settings under which an old shard's records are read. */
     static String pinFormats() {
-        return pinMoney() + new Scope().render("catalog/definitions#pin_formats");
+        return pinMoney() + new SqlTemplate().render("catalog/definitions#pin_formats");
     }
 
     private static String pinMoney() {

@@ -4,7 +4,7 @@ import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,7 +35,9 @@ record SequenceUses(Session session, Refusals refusals) {
             return;
         }
         List<String> uses =
-                session.records(SequenceState.scope().render("plan/sequences#computed"), Use.class, sequence).stream()
+                session
+                        .records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence)
+                        .stream()
                         .filter(use -> counts.test(use.holder()))
                         .map(Use::label)
                         .toList();
@@ -50,7 +52,7 @@ record SequenceUses(Session session, Refusals refusals) {
 
     /** Nothing in the database tells for which tables the application calls a sequence. */
     void requireStaying(String schema, Predicate<String> moves) {
-        for (String sequence : session.texts(new Scope().render("plan/sequences#called"), schema)) {
+        for (String sequence : session.texts(new SqlTemplate().render("plan/sequences#called"), schema)) {
             Declaration declaration = new Declaration("SEQUENCE " + sequence, "stays");
             if (!moves.test(sequence) && !isDeclared(sequence, declaration)) {
                 refusals.add(

@@ -3,13 +3,13 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,12 +31,12 @@ public record ShardDoctor(String shard, String url) {
     }
 
     private List<Finding> examine(Session session, List<String> tables, @Nullable Long freeDiskBytes) {
-        Scope scope = new Scope();
+        SqlTemplate template = new SqlTemplate();
         List<Finding> findings = new ArrayList<>();
         findings.add(Finding.ok(
                 shard,
                 "reachable",
-                session.texts(scope.render("plan/doctor#summary")).getFirst()
+                session.texts(template.render("plan/doctor#summary")).getFirst()
                         + (session.isPooled() ? "; through a pooler" : "")));
         List<String> found = new ArrayList<>();
         for (String table : tables) {
@@ -51,7 +51,7 @@ public record ShardDoctor(String shard, String url) {
             }
         }
         findings.addAll(session.query(
-                scope.render("plan/doctor#findings"),
+                template.render("plan/doctor#findings"),
                 row -> new Finding(
                         Finding.Level.valueOf(row.getString(1).toUpperCase(Locale.ROOT)),
                         shard,
@@ -63,7 +63,7 @@ public record ShardDoctor(String shard, String url) {
                 found.toArray(String[]::new),
                 Objects.requireNonNullElse(freeDiskBytes, -1L)));
         WalAdvice.forCopyOf(session, found).ifPresent(advice -> findings.add(Finding.ok(shard, "wal_files", advice)));
-        Neighbours.subscribersAtRisk(session, List.of(), List.of())
+        DumpAndPublicationRights.subscribersAtRisk(session, List.of(), List.of())
                 .forEach(each -> findings.add(Finding.failure(shard, "publication", each.message(), each.next())));
         SearchPath.exposures(session, found)
                 .forEach(each -> findings.add(

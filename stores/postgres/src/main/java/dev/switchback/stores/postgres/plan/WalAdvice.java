@@ -4,8 +4,8 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,14 +27,16 @@ public final class WalAdvice {
     }
 
     static Optional<String> forCopyOf(Session session, List<String> tables) {
-        return of(session, new Scope().with("tables", Sql.textArray(tables)).render("plan/wal_files#size_of_tables"));
+        return of(
+                session,
+                new SqlTemplate().with("tables", Sql.textArray(tables)).render("plan/wal_files#size_of_tables"));
     }
 
     private static Optional<String> of(Session session, String copyBytes) {
-        Scope scope = new Scope();
-        boolean counted = session.isTrue(scope.render("plan/wal_files#may_count"));
-        String advice = scope.with("copyBytes", copyBytes)
-                .with("spare", scope.render(counted ? "plan/wal_files#counted" : "plan/wal_files#promised"))
+        SqlTemplate template = new SqlTemplate();
+        boolean counted = session.isTrue(template.render("plan/wal_files#may_count"));
+        String advice = template.with("copyBytes", copyBytes)
+                .with("spare", template.render(counted ? "plan/wal_files#counted" : "plan/wal_files#promised"))
                 .with("has", Sql.literal(counted ? "has" : "may keep only"))
                 .render("plan/wal_files#advice");
         return session.texts(advice).stream().findFirst();

@@ -2,15 +2,15 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Doomed;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.FillCode;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
@@ -20,27 +20,27 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Decides which of the columns that a plan gave the old tables can go at {@code rollback --all} without losing a write. */
-public record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
+public record AddedColumns(DatasetShard datasetShard, Installed installed, LockAttempt attempt) {
     /**
      * Returns those that hold nothing but their default on any shard of the store, whose shards must end alike. A constraint keeps
      * them so until they are dropped, which spares a scan of the table while it is locked.
      */
-    public List<Doomed> sealUnused(List<Doomed> added, Supplier<List<Site>> store) {
+    public List<DropTarget> sealUnused(List<DropTarget> added, Supplier<List<DatasetShard>> store) {
         return added.stream().filter(each -> sealIfUnused(each, store.get())).toList();
     }
 
     /** The same where there is one shard. */
-    public List<Doomed> sealUnused(List<Doomed> added) {
-        return sealUnused(added, () -> List.of(site));
+    public List<DropTarget> sealUnused(List<DropTarget> added) {
+        return sealUnused(added, () -> List.of(datasetShard));
     }
 
     /** Each shard's own step lifts its seal, whoever set it. One that has kept the column has decided for all. */
-    private boolean sealIfUnused(Doomed added, List<Site> store) {
+    private boolean sealIfUnused(DropTarget added, List<DatasetShard> store) {
         if (column(added).isEmpty()) {
             return false;
         }
         List<AddedColumns> holding = store.stream()
-                .flatMap(shard -> shard.index() == site.index()
+                .flatMap(shard -> shard.index() == datasetShard.index()
                         ? Stream.of(this)
                         : shard.installed().map(there -> new AddedColumns(shard, there, attempt)).stream())
                 .filter(shard -> shard.column(added).isPresent())
@@ -64,7 +64,7 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
     }
 
     /** False if a value has come first, or if this step is late. */
-    private boolean seal(Doomed added, boolean isOwn) {
+    private boolean seal(DropTarget added, boolean isOwn) {
         String check = "ALTER TABLE %s ADD CONSTRAINT %s CHECK (NOT (%s)) NOT VALID;"
                 .formatted(added.table(), Sql.identifier(sealName(added)), used(added));
         if (!isSealed(added) && !alter(added, unseal(added) + check)) {
@@ -77,8 +77,8 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
         return !holdsData(added);
     }
 
-    private boolean isSealed(Doomed added) {
-        try (Session session = site.server().background()) {
+    private boolean isSealed(DropTarget added) {
+        try (Session session = datasetShard.server().background()) {
             return session.isTrue(
                     "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(?) AND conname = ?)",
                     added.table(),
@@ -87,49 +87,49 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
     }
 
     /** For the step's last transaction, since another shard's step may have sealed these until then. */
-    static String unseal(List<Doomed> kept) {
-        return Sql.lines(kept, each -> Shelf.ifAllowed(unseal(each)));
+    static String unseal(List<DropTarget> kept) {
+        return Sql.lines(kept, each -> DeferredDrops.ifAllowed(unseal(each)));
     }
 
-    private static String unseal(Doomed added) {
+    private static String unseal(DropTarget added) {
         return "ALTER TABLE " + added.table() + " DROP CONSTRAINT IF EXISTS " + Sql.identifier(sealName(added)) + ";";
     }
 
-    private static String sealName(Doomed added) {
+    private static String sealName(DropTarget added) {
         return "switchback_unused_"
                 + Integer.toHexString(Objects.requireNonNull(added.column()).hashCode());
     }
 
     /** A condition on a row. */
-    private String used(Doomed added) {
+    private String used(DropTarget added) {
         return column(added).map(column -> FillCode.isNotDefault("", column)).orElse("false");
     }
 
-    private Optional<Table.Column> column(Doomed added) {
-        try (Session session = site.server().background()) {
+    private Optional<Table.Column> column(DropTarget added) {
+        try (Session session = datasetShard.server().background()) {
             return Table.require(session, added.table()).exactColumn(Objects.requireNonNull(added.column()));
         }
     }
 
     /** Asked before the column is sealed, since a seal that could not be dropped would refuse writes for good. */
-    private boolean mayDrop(Doomed added) {
-        try (Session session = site.server().background()) {
-            if (!Shelf.hasEventTriggers(session)) {
+    private boolean mayDrop(DropTarget added) {
+        try (Session session = datasetShard.server().background()) {
+            if (!DeferredDrops.hasEventTriggers(session)) {
                 return true;
             }
         }
-        return Shelf.allows(() -> alter(
+        return DeferredDrops.allows(() -> alter(
                 added,
                 "SAVEPOINT trial; %s ALTER TABLE %s DROP COLUMN %s CASCADE; ROLLBACK TO trial;"
                         .formatted(
-                                Pins.lettingCascadesThrough(site.names()),
+                                PinnedViews.lettingCascadesThrough(datasetShard.names()),
                                 added.table(),
                                 Sql.identifier(Objects.requireNonNull(added.column())))));
     }
 
-    private boolean holdsData(Doomed added) {
+    private boolean holdsData(DropTarget added) {
         String used = used(added);
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return session.plainQuery(
                             "SELECT EXISTS (SELECT FROM " + added.table() + " WHERE " + used + ")",
                             row -> row.getBoolean(1))
@@ -138,11 +138,11 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
     }
 
     /** Does nothing, and says so, if the shard has moved on: the column may belong to a later migration by then. */
-    private boolean alter(Doomed added, String statements) {
+    private boolean alter(DropTarget added, String statements) {
         List<String> table = List.of(added.table());
         AtomicBoolean done = new AtomicBoolean();
-        site.stepFrom(installed, table, LockMode.EVERYONE, session -> {
-            session.commit(site.lock(table, LockMode.EVERYONE, attempt) + statements);
+        datasetShard.stepFrom(installed, table, LockMode.EVERYONE, session -> {
+            session.commit(datasetShard.lock(table, LockMode.EVERYONE, attempt) + statements);
             done.set(true);
         });
         return done.get();

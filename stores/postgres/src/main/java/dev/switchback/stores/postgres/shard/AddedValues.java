@@ -6,43 +6,43 @@ import dev.switchback.stores.postgres.codegen.AddedCode;
 import dev.switchback.stores.postgres.codegen.Carry;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /** Finds the records that an amendment must carry while writers go on, so that its lock does not last for a scan. */
-record AddedValues(Site site, Installed installed, Carry carry) {
+record AddedValues(DatasetShard datasetShard, Installed installed, Carry carry) {
 
     /** From its return until the functions are replaced, the table {@code noted} or {@code owed} has the key of every record with a value. */
     void find(LockAttempt attempt, List<String> droppedColumns) {
         if (!carry.hasTablesToScan()) {
             return;
         }
-        try (Session session = site.server().background()) {
-            AddedCode.takeUpKeptValues(session, site.names(), droppedColumns);
+        try (Session session = datasetShard.server().background()) {
+            AddedCode.takeUpKeptValues(session, datasetShard.names(), droppedColumns);
         }
         Keys keys = carry.blueprint().keys();
-        Scope scope = keys.scope();
-        List<String> versions = List.of(site.names().state() + ".versions");
-        site.step(versions, LockMode.WRITERS, session -> {
-            if (!isNoting(session) && site.beginFrom(installed, session) && !isNoting(session)) {
-                session.commit(scope.render("codegen/amend#begin_owing") + "\n"
-                        + site.lock(versions, LockMode.WRITERS, attempt)
-                        + scope.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
+        SqlTemplate template = keys.template();
+        List<String> versions = List.of(datasetShard.names().state() + ".versions");
+        datasetShard.step(versions, LockMode.WRITERS, session -> {
+            if (!isNoting(session) && datasetShard.beginFrom(installed, session) && !isNoting(session)) {
+                session.commit(template.render("codegen/amend#begin_owing") + "\n"
+                        + datasetShard.lock(versions, LockMode.WRITERS, attempt)
+                        + template.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                                 .render("codegen/amend#begin_noting"));
             }
         });
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             if (!isNoting(session)) {
                 return;
             }
             String scan = areFound(session)
                     ? ""
-                    : scope.with("keys", carry.scan())
+                    : template.with("keys", carry.scan())
                             .with("query", Sql.literal(carry.scan()))
                             .render("codegen/amend#scan");
-            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
+            Keys.useOwnOperators(session.begin(""), datasetShard.names(), List.of());
             session.commit(scan + carry.sortedAmong("taken").render("codegen/amend#prune_noted") + ";");
         }
     }
@@ -52,11 +52,12 @@ record AddedValues(Site site, Installed installed, Carry carry) {
         return !carry.hasTablesToScan()
                 || (isNoting(session)
                         && session.isTrue(
-                                "SELECT EXISTS (SELECT FROM " + site.names().code() + ".scanned WHERE query = ?)",
+                                "SELECT EXISTS (SELECT FROM "
+                                        + datasetShard.names().code() + ".scanned WHERE query = ?)",
                                 carry.scan()));
     }
 
     private boolean isNoting(Session session) {
-        return session.hasRelation(site.names().code() + ".noted");
+        return session.hasRelation(datasetShard.names().code() + ".noted");
     }
 }

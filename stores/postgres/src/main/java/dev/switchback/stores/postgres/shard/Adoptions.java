@@ -14,17 +14,20 @@ final class Adoptions {
     private Adoptions() {}
 
     static void claim(Session transaction, Names names, LockAttempt attempt) {
-        transaction.execute(names.scope().fill("SELECT pg_advisory_xact_lock(${structureLock})"));
+        transaction.execute(names.template().fill("SELECT pg_advisory_xact_lock(${structureLock})"));
         if (!attempt.stillOrdered().getAsBoolean()) {
             throw notReady("the controllers have not confirmed the adoption");
         }
     }
 
     /** For a look that found nothing. Any adoption that takes the lock later will be told of the release. */
-    static void requireNone(Site site) {
-        try (Session session = site.server().brief()) {
-            if (!session.isTrue(site.names().scope().fill("SELECT pg_try_advisory_xact_lock_shared(${structureLock})"))
-                    || Installed.exists(session, site.names())) {
+    static void requireNone(DatasetShard datasetShard) {
+        try (Session session = datasetShard.server().brief()) {
+            if (!session.isTrue(datasetShard
+                            .names()
+                            .template()
+                            .fill("SELECT pg_try_advisory_xact_lock_shared(${structureLock})"))
+                    || Installed.exists(session, datasetShard.names())) {
                 throw notReady("an adoption is under way");
             }
         }

@@ -12,15 +12,18 @@ import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A server's part in the {@link Annex}es of a group's move. For any other dataset all of this is empty. */
-record Annexes(Site site, Installed installed, @Nullable Move move) {
+record Annexes(
+        DatasetShard datasetShard,
+        Installed installed,
+        @Nullable Move move) {
     private static final String TEMPLATES = "shard/annexes#";
 
     private Alteration alteration() {
@@ -41,7 +44,7 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
     List<String> sequences() {
         return due().stream()
                 .flatMap(annex -> annex.sequences().stream())
-                .map(Transplant.Sequence::name)
+                .map(MoveSchema.Sequence::name)
                 .toList();
     }
 
@@ -51,11 +54,11 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
             return;
         }
         for (Annex annex : due()) {
-            site.step(List.of(), Site.LockMode.WRITERS, session -> {
-                if (site.beginFrom(installed, session, "REPEATABLE READ")
+            datasetShard.step(List.of(), DatasetShard.LockMode.WRITERS, session -> {
+                if (datasetShard.beginFrom(installed, session, "REPEATABLE READ")
                         && !session.hasRelation(annex.tables().getFirst())) {
                     CatalogChange made = CatalogChange.of(session, "the group's new tables", "", annex.create());
-                    session.commit(noting(site.names(), made.objects()));
+                    session.commit(noting(datasetShard.names(), made.objects()));
                 }
             });
         }
@@ -63,7 +66,7 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
 
     /** The statement that counts these objects among those that the move has made in the new store. */
     static String noting(Names names, List<CatalogChange.Added> objects) {
-        return names.scope().with("objects", Sql.literal(Json.text(objects))).render(TEMPLATES + "note_objects");
+        return names.template().with("objects", Sql.literal(Json.text(objects))).render(TEMPLATES + "note_objects");
     }
 
     /** The changes that are not of the new tables. */
@@ -74,14 +77,14 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
     /** Between making the next functions and locking the tables. */
     void prepare(Session session, Blueprint blueprint) {
         if (!due().isEmpty()) {
-            Scope scope = scopeOf(blueprint)
+            SqlTemplate template = scopeOf(blueprint)
                     .with(
                             "planned",
                             Sql.literal(Json.text(due().stream()
                                     .flatMap(annex -> annex.definitions().stream())
                                     .toList())));
             blueprint.tables().forEach(this::requireAsPlanned);
-            session.execute(scope.render(TEMPLATES + "agree") + "\n" + scope.render(TEMPLATES + "begin_owing"));
+            session.execute(template.render(TEMPLATES + "agree") + "\n" + template.render(TEMPLATES + "begin_owing"));
         }
     }
 
@@ -90,11 +93,11 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
         if (move == null || alteration().annexes().isEmpty()) {
             return "";
         }
-        Scope scope = scopeOf(blueprint);
+        SqlTemplate template = scopeOf(blueprint);
         return Sql.script(List.of(
-                scope.fill("COMMENT ON TABLE ${move}.move IS ") + Sql.literal(Json.text(move.transplant())) + ";",
+                template.fill("COMMENT ON TABLE ${move}.move IS ") + Sql.literal(Json.text(move.transplant())) + ";",
                 move.isOld() && !due().isEmpty()
-                        ? Sql.lines(due(), Annex::guardOld) + "\n" + scope.render(TEMPLATES + "owe")
+                        ? Sql.lines(due(), Annex::guardOld) + "\n" + template.render(TEMPLATES + "owe")
                         : ""));
     }
 
@@ -114,9 +117,9 @@ record Annexes(Site site, Installed installed, @Nullable Move move) {
         }
     }
 
-    private Scope scopeOf(Blueprint blueprint) {
+    private SqlTemplate scopeOf(Blueprint blueprint) {
         return blueprint
-                .scope()
+                .template()
                 .with("tables", Sql.textArray(tables()))
                 .with(
                         "objects",

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The router judges a read's condition by its version, so such a read gets none while the shard owes its records an epoch. */
-record ConditionalReads(Site site) {
+record ConditionalReads(DatasetShard datasetShard) {
 
     /** It asks first, since the epoch may come just after the read. */
     Answers around(List<Operation> gets, Supplier<Answers> read) {
@@ -30,8 +30,8 @@ record ConditionalReads(Site site) {
     }
 
     private boolean doTagsStand() {
-        try (Session session = site.server().foreground()) {
-            return LeastEpoch.doTagsStand(session, site.names());
+        try (Session session = datasetShard.server().foreground()) {
+            return LeastEpoch.doTagsStand(session, datasetShard.names());
         }
     }
 

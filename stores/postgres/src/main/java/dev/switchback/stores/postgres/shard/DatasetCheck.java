@@ -10,13 +10,13 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Neighbours;
-import dev.switchback.stores.postgres.catalog.Resolver;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -25,8 +25,8 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Set;
 
@@ -81,7 +81,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         }
         session.begin("");
         requireFitServer(session);
-        Refusals.throwIfAny(Neighbours.subscribersAtRisk(session, List.of(), List.of()));
+        Refusals.throwIfAny(DumpAndPublicationRights.subscribersAtRisk(session, List.of(), List.of()));
         session.execute("CREATE SCHEMA " + names.state());
         TableSpec rootSpec = dataset.tables().getFirst();
         Layout layout = Layout.adopted(new LayoutId(0), dataset);
@@ -89,7 +89,8 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                 ? slicingOfGroup(session, layout)
                 : slicingOf(Table.require(session, rootSpec.name()), rootSpec);
         Keys keys = keysOf(session, names, slicing, rootSpec);
-        Mapping mapping = Resolver.plain(session, names, slicing.keyColumns()).resolve(layout, null);
+        Mapping mapping =
+                LayoutResolver.plain(session, names, slicing.keyColumns()).resolve(layout, null);
         SearchPath.requireSafe(session, mapping.tableNames());
 
         Refusals refusals = new Refusals();
@@ -186,7 +187,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         if (slicing.shards() == 1) {
             return;
         }
-        List<String> misplaced = session.texts(new Scope()
+        List<String> misplaced = session.texts(new SqlTemplate()
                 .with("table", root.name())
                 .with("key", Sql.columns("t.", root.key()))
                 .with(

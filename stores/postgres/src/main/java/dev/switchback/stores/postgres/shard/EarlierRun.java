@@ -4,8 +4,8 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
 /**
  * A database that is put back in a later one's place has not restarted, and still counts itself admitted. Only orders can tell: they are
@@ -18,7 +18,8 @@ public record EarlierRun(Session session, Names names, ShardOrders orders, Strin
     /** For a shard that holds no fences of a running move. Says whether it ended the run. */
     public boolean endOnShard() {
         return isPassedOver(true)
-                && !session.texts(scope().render("shard/looks#end_earlier_run")).isEmpty();
+                && !session.texts(template().render("shard/looks#end_earlier_run"))
+                        .isEmpty();
     }
 
     /** For one end of a link, whose fences are valid and behind the orders. */
@@ -26,7 +27,7 @@ public record EarlierRun(Session session, Names names, ShardOrders orders, Strin
         if (!isPassedOver(isOld)) {
             return false;
         }
-        session.execute(scope().with("isOld", isOld).render("shard/looks#end_earlier_run_of_link"));
+        session.execute(template().with("isOld", isOld).render("shard/looks#end_earlier_run_of_link"));
         return true;
     }
 
@@ -36,7 +37,7 @@ public record EarlierRun(Session session, Names names, ShardOrders orders, Strin
         return !named.isEmpty() && !named.equals(token);
     }
 
-    private Scope scope() {
-        return names.scope().with("token", Sql.literal(token)).with("epoch", orders.epoch());
+    private SqlTemplate template() {
+        return names.template().with("token", Sql.literal(token)).with("epoch", orders.epoch());
     }
 }

@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Phrase;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -55,9 +55,9 @@ public final class EndingKeys {
                         && statement.from(add, "key").is("add", "constraint", key.name(), "foreign"));
     }
 
-    private static boolean goes(Table.ForeignKey key, List<Doomed> dropped) {
-        return dropped.contains(new Doomed(key.table(), null))
-                || key.columns().stream().anyMatch(column -> dropped.contains(new Doomed(key.table(), column)));
+    private static boolean goes(Table.ForeignKey key, List<DropTarget> dropped) {
+        return dropped.contains(new DropTarget(key.table(), null))
+                || key.columns().stream().anyMatch(column -> dropped.contains(new DropTarget(key.table(), column)));
     }
 
     private static List<String> of(Session session, Layout old, Predicate<Table.ForeignKey> ends) {

@@ -10,8 +10,8 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
 /** The version of feed.sql's schema. A new schema is made at the first format, and brought up like an old one. */
 public final class FeedFormat {
@@ -21,73 +21,77 @@ public final class FeedFormat {
     private FeedFormat() {}
 
     /** For a shard that may never have fed an index. */
-    static void upgradeIfThere(Site site) {
-        try (Session session = site.server().brief()) {
-            if (FeedFormat.exists(session, site.names())) {
-                upgrade(session, site);
+    static void upgradeIfThere(DatasetShard datasetShard) {
+        try (Session session = datasetShard.server().brief()) {
+            if (FeedFormat.exists(session, datasetShard.names())) {
+                upgrade(session, datasetShard);
             }
         }
     }
 
     /** Fails on a format from a later release. It takes part in the session's transaction, if there is one. */
-    public static void upgrade(Session session, Site site) {
-        Names names = site.names();
+    public static void upgrade(Session session, DatasetShard datasetShard) {
+        Names names = datasetShard.names();
         long format = session.number("SELECT format FROM " + names.feed() + ".format");
         if (format >= FIRST && format < CURRENT) {
-            Keys keys = Keys.installed(session, names, site.slicing());
-            Scope scope = withPasses(keys.scope())
+            Keys keys = Keys.installed(session, names, datasetShard.slicing());
+            SqlTemplate template = withPasses(keys.template())
                     .with("pinned", Blueprint.PINNED)
                     .with("versionsName", Sql.literal(names.state() + ".versions"))
                     .with("keyOfAfter", Sql.columns("_after.", keys.parts()))
                     .with("keyOfLast", Sql.columns("_last.", keys.parts()));
-            scope = scope.with("sourceFunction", Partitions.installed(scope).render("index/feed_sources#source"));
+            template = template.with(
+                    "sourceFunction", Partitions.installed(template).render("index/feed_sources#source"));
             // Each step does nothing to a schema of another format.
-            session.execute(scope.render("index/feed_rounds#to_format_2"));
-            session.execute(scope.render("index/feed_checkpoints#to_format_3"));
-            session.execute(scope.with("sources", Partitions.installed(scope).render("index/feed_sources#to_format_4"))
-                    .with("writes", writes(scope, keys))
-                    .render("index/feed_suspensions#to_format_4"));
-            session.execute(scope.render("index/feed_sources#to_format_5"));
+            session.execute(template.render("index/feed_rounds#to_format_2"));
+            session.execute(template.render("index/feed_checkpoints#to_format_3"));
+            session.execute(
+                    template.with("sources", Partitions.installed(template).render("index/feed_sources#to_format_4"))
+                            .with("writes", writes(template, keys))
+                            .render("index/feed_suspensions#to_format_4"));
+            session.execute(template.render("index/feed_sources#to_format_5"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
-        if (!session.isTrue(names.scope().render("index/feed_batches#are_there"))) {
-            Keys keys = Keys.installed(session, names, site.slicing());
-            Scope scope = keys.scope()
+        if (!session.isTrue(names.template().render("index/feed_batches#are_there"))) {
+            Keys keys = Keys.installed(session, names, datasetShard.slicing());
+            SqlTemplate template = keys.template()
                     .with("pinned", Blueprint.PINNED)
-                    .with("queryOfP", keys.scope().render("codegen/reach#query_of_p"));
-            session.execute(scope.with("salvage", scope.render("index/feed_salvage#functions"))
+                    .with("queryOfP", keys.template().render("codegen/reach#query_of_p"));
+            session.execute(template.with("salvage", template.render("index/feed_salvage#functions"))
                     .with("oneSpelling", keys.haveOneSpelling())
-                    .with("stream", Sql.literal(stream(scope)))
+                    .with("stream", Sql.literal(stream(template)))
                     .with("batchBytes", Parcels.BYTES)
-                    .with("waiting", scope.render("index/feed_writes#waiting"))
+                    .with("waiting", template.render("index/feed_writes#waiting"))
                     .render("index/feed_batches#add_if_missing"));
         }
     }
 
     /** Adds the statements that the feed's functions share with other passes. */
-    public static Scope withPasses(Scope scope) {
-        return PassCode.ofIndex(scope, "_layout").withStatements("round = _round");
+    public static SqlTemplate withPasses(SqlTemplate template) {
+        return PassCode.ofIndex(template, "_layout").withStatements("round = _round");
     }
 
     /** For {@code format}, which is given the layout's query and that of a record. */
-    private static String stream(Scope scope) {
-        return scope.with(
+    private static String stream(SqlTemplate template) {
+        return template.with(
                         "document",
-                        scope.with("record", "_w._record").with("query", "%1$s").render("index/feed#document"))
+                        template.with("record", "_w._record")
+                                .with("query", "%1$s")
+                                .render("index/feed#document"))
                 .with("eachShown", "%2$s")
                 .render("index/feed_batches#stream");
     }
 
-    private static String writes(Scope scope, Keys keys) {
+    private static String writes(SqlTemplate template, Keys keys) {
         String feed = keys.names().feed();
-        return LatePosts.added(scope, feed, feed, "NEW")
+        return LatePosts.added(template, feed, feed, "NEW")
                 .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
-                .with("waiting", scope.render("index/feed_writes#waiting"))
+                .with("waiting", template.render("index/feed_writes#waiting"))
                 .with("postedMore", FurtherRecords.CODE)
-                .with("queryOfP", scope.render("codegen/reach#query_of_p"))
+                .with("queryOfP", template.render("codegen/reach#query_of_p"))
                 .with(
                         "document",
-                        scope.with("record", "_record").with("query", "%1$s").render("index/feed#document"))
+                        template.with("record", "_record").with("query", "%1$s").render("index/feed#document"))
                 .render("index/feed_writes#to_format_4");
     }
 

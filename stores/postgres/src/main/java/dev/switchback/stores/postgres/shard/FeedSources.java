@@ -25,11 +25,12 @@ public final class FeedSources {
     }
 
     /** A statement for the contract's transaction, to be made while the old tables stand. */
-    static String atContract(Session session, Site site, Installed installed, Expansion expansion, Layout next) {
-        if (!FeedFormat.exists(session, site.names())) {
+    static String atContract(
+            Session session, DatasetShard datasetShard, Installed installed, Expansion expansion, Layout next) {
+        if (!FeedFormat.exists(session, datasetShard.names())) {
             return "";
         }
-        FeedFormat.upgrade(session, site);
+        FeedFormat.upgrade(session, datasetShard);
         // Each index compares the root's columns itself, since it knows which of them it reads.
         boolean alike = next.normalize() == null
                 && expansion.replacements().stream()
@@ -37,8 +38,9 @@ public final class FeedSources {
                         .allMatch(
                                 each -> showAlike(columnsOf(session, each.table()), columnsOf(session, each.staged())));
         return "\n"
-                + site.names()
-                        .scope()
+                + datasetShard
+                        .names()
+                        .template()
                         .with("old", installed.layout())
                         .with("matched", alike ? next.id() : installed.layout())
                         .render("index/feed_sources#at_contract");

@@ -4,7 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Changes;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,14 +19,14 @@ public record Flagged(int count, List<String> keys, List<String> reasons) {
     private static final int COUNT_LIMIT = 10_000;
 
     /** Adds the queries {@code misfits} and {@code differences}, over the rows of this schema that meet the condition. */
-    public static Scope queries(Scope scope, Slicing slicing, String schema, String condition) {
+    public static SqlTemplate queries(SqlTemplate template, Slicing slicing, String schema, String condition) {
         String order = String.join(", ", Keys.parts(slicing));
-        return scope.with("misfits", query(schema + ".misfits WHERE " + condition, "reason", order))
+        return template.with("misfits", query(schema + ".misfits WHERE " + condition, "reason", order))
                 .with("differences", query(schema + ".differences WHERE " + condition, "kind", order));
     }
 
     public static String query(String rows, String reason, String order) {
-        return new Scope()
+        return new SqlTemplate()
                 .with("rows", rows)
                 .with("reason", reason)
                 .with("order", order)

@@ -11,13 +11,13 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.catalog.Neighbours;
-import dev.switchback.stores.postgres.catalog.Shadows;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Changes;
@@ -29,15 +29,15 @@ import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.codegen.UnnotedWrites;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -52,21 +52,22 @@ import org.slf4j.LoggerFactory;
 public final class Installer {
     private static final Logger LOG = LoggerFactory.getLogger(Installer.class);
 
-    private final Site site;
-    private final Supplier<List<Site>> store;
-    private final Scope scope;
+    private final DatasetShard datasetShard;
+    private final Supplier<List<DatasetShard>> store;
+    private final SqlTemplate template;
     private final CodeSwap code;
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
 
-    public Installer(Site site, Supplier<List<Site>> store, DatasetOrders dataset, LockAttempt attempt) {
-        this.site = site;
+    public Installer(
+            DatasetShard datasetShard, Supplier<List<DatasetShard>> store, DatasetOrders dataset, LockAttempt attempt) {
+        this.datasetShard = datasetShard;
         this.store = store;
-        this.scope = site.names().scope();
-        this.code = new CodeSwap(site.names());
+        this.template = datasetShard.names().template();
+        this.code = new CodeSwap(datasetShard.names());
         this.dataset = dataset;
-        this.orders = dataset.shards().get(site.index());
+        this.orders = dataset.shards().get(datasetShard.index());
         this.attempt = attempt;
     }
 
@@ -78,7 +79,7 @@ public final class Installer {
 
     /** Takes one rung, and says whether there may be another. */
     private boolean climb() {
-        Optional<Installed> found = site.installed();
+        Optional<Installed> found = datasetShard.installed();
         if (found.isEmpty()) {
             if (dataset.stage() == DatasetOrders.Stage.ADOPTING) {
                 adopt(_ -> fences() + finish());
@@ -86,7 +87,8 @@ public final class Installer {
             return false;
         }
         Installed installed = found.get();
-        new Survivor(site, dataset.store().shardName(site.index())).requireEveryWrite(dataset.leftovers());
+        new Survivor(datasetShard, dataset.store().shardName(datasetShard.index()))
+                .requireEveryWrite(dataset.leftovers());
         if (installed.moving()) {
             return leaveMove(installed);
         }
@@ -111,14 +113,14 @@ public final class Installer {
 
         if (!installed.admitted()) {
             // After the readmit, nothing would show that an earlier release's feed is of another run.
-            FeedFormat.upgradeIfThere(site);
+            FeedFormat.upgradeIfThere(datasetShard);
             restampAhead();
             // Traffic must not wait for a change of structure that may be held up.
             raiseFences(installed, "");
-            installed = site.installed().orElseThrow();
+            installed = datasetShard.installed().orElseThrow();
         }
         if (expansion == null) {
-            Handover.validate(site);
+            TableSwap.validate(datasetShard);
         }
         if (expansion != null && expansion.layout().equals(base.id())) {
             contract(installed, expansion, base);
@@ -150,8 +152,8 @@ public final class Installer {
     /** The store that survives a move becomes an ordinary shard again. Orders from before the move change nothing. */
     private boolean leaveMove(Installed found) {
         Moving moving;
-        try (Session session = site.server().background()) {
-            moving = Moving.read(session, site.names()).orElse(null);
+        try (Session session = datasetShard.server().background()) {
+            moving = Moving.read(session, datasetShard.names()).orElse(null);
         }
         if (moving == null || orders.epoch().value() <= moving.layout().value()) {
             return moving == null;
@@ -160,12 +162,12 @@ public final class Installer {
             throw restoredFromBefore(found, dataset.layout());
         }
         if (!moving.isOld()) {
-            MoveEnding.requireWholeCopy(site);
+            MoveEnding.requireWholeCopy(datasetShard);
         }
         raiseFences(found, "");
-        Installed installed = site.installed().orElseThrow();
+        Installed installed = datasetShard.installed().orElseThrow();
         if (installed.generation() == found.generation()) {
-            MoveEnding.leave(site, installed, moving, dataset.layout(), attempt);
+            MoveEnding.leave(datasetShard, installed, moving, dataset.layout(), attempt);
         }
         return true;
     }
@@ -174,28 +176,28 @@ public final class Installer {
     public void adopt(Function<Blueprint, String> ending) {
         List<String> tables =
                 dataset.layout().tables().stream().map(TableSpec::name).toList();
-        site.step(tables, LockMode.WRITERS, session -> {
+        datasetShard.step(tables, LockMode.WRITERS, session -> {
             session.begin("");
-            Adoptions.claim(session, site.names(), attempt);
+            Adoptions.claim(session, datasetShard.names(), attempt);
             Keys keys = DatasetCheck.keysOf(
                     session,
-                    site.names(),
-                    site.slicing(),
+                    datasetShard.names(),
+                    datasetShard.slicing(),
                     dataset.layout().tables().getFirst());
-            session.execute(
-                    createState(keys, dataset.layout().id()) + site.server().mark());
+            session.execute(createState(keys, dataset.layout().id())
+                    + datasetShard.server().mark());
             Blueprint blueprint = Blueprint.single(session, keys, 1, dataset.layout(), List.of(), List.of());
             new Generator(blueprint).createFunctions(session);
-            session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
+            session.commit(datasetShard.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
                     + code.activate(blueprint)
                     + code.seal()
                     + ending.apply(blueprint)
-                    + "\n" + keys.scope().render("shard/shard#unlog_boot"));
+                    + "\n" + keys.template().render("shard/shard#unlog_boot"));
         });
     }
 
     public static String createState(Keys keys, LayoutId layout) {
-        return keys.scope()
+        return keys.template()
                 .with("format", StoredSchema.FIRST_FORMAT)
                 .with("layout", layout)
                 .with("buckets", keys.slicing().bucketsPerShard())
@@ -203,33 +205,35 @@ public final class Installer {
     }
 
     private void release(Installed installed) {
-        site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
-            session.commit(site.lockForRemoval(session, installed.tables(), attempt)
-                    + new Skips(site.names()).atRelease()
-                    + new Salvage(site.names(), installed).ofRepairs()
-                    + Shelf.dropSchemasOf(site.names()));
+        datasetShard.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
+            session.commit(datasetShard.lockForRemoval(session, installed.tables(), attempt)
+                    + new Skips(datasetShard.names()).atRelease()
+                    + new KeptRows(datasetShard.names(), installed).ofRepairs()
+                    + DeferredDrops.dropSchemasOf(datasetShard.names()));
         });
     }
 
     private void followAlteredTables(Installed installed) {
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session)
-                    && (session.isTrue("SELECT " + scope.render("shard/shard#outdated"))
-                            || Stamp.read(session, site.names()).isOfEarlierRelease()
-                            || new Spellings(session, site.names()).haveChanged())) {
+        datasetShard.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (datasetShard.beginFrom(installed, session)
+                    && (session.isTrue("SELECT " + template.render("shard/shard#outdated"))
+                            || CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease()
+                            || new Spellings(session, datasetShard.names()).haveChanged())) {
                 Blueprint blueprint = Blueprint.single(
                         session,
-                        Keys.installed(session, site.names(), site.slicing()),
+                        Keys.installed(session, datasetShard.names(), datasetShard.slicing()),
                         installed.generation() + 1,
                         dataset.layout(),
                         Field.without(
                                 installed.fields(),
-                                new Changes(session, site.names())
+                                new Changes(session, datasetShard.names())
                                         .droppedDefaults(installed.tables().getFirst())),
                         List.of());
-                String amended = Stamp.read(session, site.names()).atContract().statements(site.names());
+                String amended = CodeVersion.read(session, datasetShard.names())
+                        .atContract()
+                        .statements(datasetShard.names());
                 code.prepare(session, blueprint);
-                site.commitSwap(
+                datasetShard.commitSwap(
                         session,
                         blueprint.tableNames(),
                         LockMode.WRITERS,
@@ -241,15 +245,15 @@ public final class Installer {
 
     /** A transaction of its own, because the plan's SQL may lock the old tables until it ends. */
     private void createTables(Installed installed, MigrationOrders migration) {
-        site.step(installed.tables(), LockMode.EVERYONE, session -> {
-            if (site.beginFrom(installed, session, "REPEATABLE READ")) {
+        datasetShard.step(installed.tables(), LockMode.EVERYONE, session -> {
+            if (datasetShard.beginFrom(installed, session, "REPEATABLE READ")) {
                 Plan plan = migration.plan();
                 LayoutId id = migration.layout().id();
-                Expansion expansion = StandIns.expand(session, site.names(), dataset.layout(), plan, id)
+                Expansion expansion = ForeignKeyStubs.expand(session, datasetShard.names(), dataset.layout(), plan, id)
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
-                new Neighbours(session, site.names()).afterCreatingLayout(expansion.objects());
-                session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
-                        + scope.with("expansion", Sql.literal(Json.text(expansion)))
+                new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingLayout(expansion.objects());
+                session.commit(TriggerCode.closeUntilMirrored(template, expansion.newTables())
+                        + template.with("expansion", Sql.literal(Json.text(expansion)))
                                 .fill("UPDATE ${state}.state SET expansion = ${expansion};"));
             }
         });
@@ -258,36 +262,37 @@ public final class Installer {
     private Expansion expandUnderLock(Session session, Installed installed, Plan plan, LayoutId id) {
         // A cold run holds the lock several times as long, so the same steps first run where they lock nothing.
         session.execute("SAVEPOINT warming");
-        if (Shadows.create(session, dataset.layout(), plan, Shadows.freshSchema())) {
+        if (ScratchTables.create(session, dataset.layout(), plan, ScratchTables.freshSchema())) {
             Expansion.run(session, dataset.layout(), plan, id, "");
         }
         session.execute("ROLLBACK TO warming; RELEASE warming");
         return Expansion.run(
-                session, dataset.layout(), plan, id, site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+                session, dataset.layout(), plan, id, datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
     }
 
     private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {
-        site.stepFrom(
+        datasetShard.stepFrom(
                 installed,
                 List.of(),
                 LockMode.WRITERS,
-                session -> session.commit(Shelf.ifAllowed(scope.render("shard/shard#make_ballast"))));
-        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+                session -> session.commit(DeferredDrops.ifAllowed(template.render("shard/shard#make_ballast"))));
+        datasetShard.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
             boolean keysFirst = Partitions.needKeysBeforeCopy(
                     expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
-            Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
+            Blueprint blueprint = datasetShard
+                    .blueprint(session, installed, dataset.layout(), List.of())
                     .beside(session, migration.layout(), expansion, keysFirst);
             PlanCheck.require(session, blueprint);
             code.prepare(session, blueprint);
-            session.execute(scope.with("layout", expansion.layout())
+            session.execute(template.with("layout", expansion.layout())
                     .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
-            SpentCode spent = new SpentCode(site.names());
-            site.commitSwap(
+            SpentCode spent = new SpentCode(datasetShard.names());
+            datasetShard.commitSwap(
                     session,
                     blueprint.tableNames(),
                     LockMode.WRITERS,
                     attempt,
-                    (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
+                    (keysFirst ? PostgresMirror.attachKeys(template, expansion, true) : "")
                             + code.activate(blueprint)
                             + spent.setAside(session)
                             + code.seal()
@@ -303,26 +308,26 @@ public final class Installer {
             raiseFences(installed, "");
         }
         if (!expansion.replacements().isEmpty()) {
-            OlderSnapshots.requireNone(site, installed);
+            OlderSnapshots.requireNone(datasetShard, installed);
         }
-        List<String> locked = Handover.toLock(site, installed.tables(), expansion);
-        site.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
-            Stamp stamp = Stamp.read(session, site.names());
+        List<String> locked = TableSwap.toLock(datasetShard, installed.tables(), expansion);
+        datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+            CodeVersion stamp = CodeVersion.read(session, datasetShard.names());
             if (dataset.migration() != null) {
                 stamp.requireNotAheadOf(dataset.migration().amendment());
             }
-            String amended = stamp.atContract().statements(site.names());
-            String requireVerdict = scope.with("layout", next.id())
+            String amended = stamp.atContract().statements(datasetShard.names());
+            String requireVerdict = template.with("layout", next.id())
                     .with("strays", expansion.strays())
                     .render("shard/shard#require_verdict");
             // Asked first without the locks, so that a blocked contract does not keep stopping the application.
             session.execute(requireVerdict);
-            Doomed.requireNoDependents(session, site.names(), expansion.dropped());
-            String drop = Doomed.drop(session, site.names(), expansion.dropped());
-            String tellIndexes = FeedSources.atContract(session, site, installed, expansion, next);
+            DropTarget.requireNoDependents(session, datasetShard.names(), expansion.dropped());
+            String drop = DropTarget.drop(session, datasetShard.names(), expansion.dropped());
+            String tellIndexes = FeedSources.atContract(session, datasetShard, installed, expansion, next);
             if (!expansion.replacements().isEmpty()) {
-                Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
-                Blueprint blueprint = site.blueprint(session, installed, next, List.of());
+                TableSwap.run(session, datasetShard, locked, attempt, expansion, requireVerdict + dropCode() + drop);
+                Blueprint blueprint = datasetShard.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
                 // The orders are not yet carried out: the next rung validates the foreign keys.
                 session.commit(code.activate(blueprint)
@@ -334,9 +339,9 @@ public final class Installer {
                         + code.seal());
                 return;
             }
-            Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
+            Blueprint blueprint = datasetShard.blueprint(session, installed, next, expansion.doomed());
             code.prepare(session, blueprint);
-            session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
+            session.commit(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt)
                     + requireVerdict
                     + code.activate(blueprint)
                     + amended
@@ -351,14 +356,15 @@ public final class Installer {
     }
 
     private boolean isCutOverTo(Layout next) {
-        try (Session session = site.server().brief()) {
-            return session.isTrue(scope.with("layout", next.id()).render("shard/shard#cut_over"));
+        try (Session session = datasetShard.server().brief()) {
+            return session.isTrue(template.with("layout", next.id()).render("shard/shard#cut_over"));
         }
     }
 
     private void discard(Installed before, Expansion expansion, Layout old) {
         // In a transaction of its own, because only the commit frees the space.
-        site.step(List.of(), LockMode.WRITERS, session -> session.begin("").commit(dropBallast()));
+        datasetShard.step(
+                List.of(), LockMode.WRITERS, session -> session.begin("").commit(dropBallast()));
         // The way back comes first, and must not wait for whatever holds up the removal.
         raiseFences(before, "");
         removeExpansion(before, expansion, old, "");
@@ -367,12 +373,14 @@ public final class Installer {
     /** For a move's old store, on a disk from a migration that has since been removed. Its epochs are the move's to raise. */
     public void leaveEarlierMigration(Installed before, Expansion expansion) {
         Layout old = dataset.layout();
-        removeExpansion(before, expansion, old, scope.with("layout", old.id()).render("shard/shard#hand_back"));
+        removeExpansion(
+                before, expansion, old, template.with("layout", old.id()).render("shard/shard#hand_back"));
     }
 
     private void removeExpansion(Installed before, Expansion expansion, Layout old, String alongWith) {
-        List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns(), store);
-        List<Doomed> kept = expansion.addedColumns().stream()
+        List<DropTarget> unused =
+                new AddedColumns(datasetShard, before, attempt).sealUnused(expansion.addedColumns(), store);
+        List<DropTarget> kept = expansion.addedColumns().stream()
                 .filter(each -> !unused.contains(each))
                 .toList();
         if (!kept.isEmpty()) {
@@ -381,19 +389,19 @@ public final class Installer {
                     dataset.name(),
                     kept);
         }
-        site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
-            Salvage salvage = new Salvage(site.names(), before);
+        datasetShard.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
+            KeptRows salvage = new KeptRows(datasetShard.names(), before);
             // The new tables are closed, so the application need not be locked out while they are read.
             session.execute(salvage.ofTables(expansion.newTables()));
             String removal = salvage.ofOtherTables(expansion.objects())
-                    + Expansion.remove(new InUse(session, site.names()).unused(expansion.objects()));
+                    + Expansion.remove(new InUse(session, datasetShard.names()).unused(expansion.objects()));
             // The columns go first, under the lock, because an adopted record is whatever columns there are.
-            String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
+            String locks = datasetShard.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
             if (!unused.isEmpty()) {
-                session.execute(locks + dropCode() + removal + Doomed.dropStatements(unused));
+                session.execute(locks + dropCode() + removal + DropTarget.dropStatements(unused));
                 locks = "";
             }
-            Blueprint blueprint = site.blueprint(session, before, old, List.of());
+            Blueprint blueprint = datasetShard.blueprint(session, before, old, List.of());
             code.prepare(session, blueprint);
             session.commit(locks
                     + code.activate(blueprint)
@@ -408,11 +416,12 @@ public final class Installer {
 
     /** In short transactions, since the admission holds every writer while it deals with the notes that are left. */
     private void restampAhead() {
-        try (Session session = site.server().background()) {
-            if (!session.isTrue("SELECT to_regproc(?) IS NOT NULL", site.names().code() + ".restamp_ahead")) {
+        try (Session session = datasetShard.server().background()) {
+            if (!session.isTrue(
+                    "SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".restamp_ahead")) {
                 return;
             }
-            String some = admission(scope).render("codegen/unfenced#restamp_ahead");
+            String some = admission(template).render("codegen/unfenced#restamp_ahead");
             String after = "{}";
             while (after != null) {
                 after = session.texts(some, after).getFirst();
@@ -421,18 +430,19 @@ public final class Installer {
     }
 
     private void raiseFences(Installed installed, String then) {
-        site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
+        datasetShard.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
             LockAttempt locks = installed.admitted() ? attempt : attempt.insisting();
-            String restamp =
-                    installed.admitted() || !Stamp.read(session, site.names()).isOfEarlierRelease()
-                            ? ""
-                            : UnnotedWrites.restamp(admission(Keys.installed(session, site.names(), site.slicing())
-                                    .scope()));
+            String restamp = installed.admitted()
+                            || !CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease()
+                    ? ""
+                    : UnnotedWrites.restamp(
+                            admission(Keys.installed(session, datasetShard.names(), datasetShard.slicing())
+                                    .template()));
             session.commit("SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + restamp + fences() + then);
         });
     }
 
-    private Scope admission(Scope base) {
+    private SqlTemplate admission(SqlTemplate base) {
         return base.with(
                         "epochs",
                         Sql.list(orders.routes(), route -> route.epoch().toString()))
@@ -443,7 +453,7 @@ public final class Installer {
         MigrationOrders migration = dataset.migration();
         boolean close = migration != null
                 && (migration.closeNewTables() || migration.stage() == MigrationOrders.Stage.DISCARDING);
-        return admission(scope)
+        return admission(template)
                 .with(
                         "authorities",
                         Sql.list(orders.routes(), route -> route.authority().toString()))
@@ -453,20 +463,20 @@ public final class Installer {
 
     /** For a step that must change the tables before it can generate their functions. */
     private String dropCode() {
-        return Shelf.dropSchemas(site.names().code()) + scope.fill("CREATE SCHEMA ${code};");
+        return DeferredDrops.dropSchemas(datasetShard.names().code()) + template.fill("CREATE SCHEMA ${code};");
     }
 
     private String finish() {
-        return scope.with("epoch", orders.epoch()).fill("\nUPDATE ${state}.state SET epoch = ${epoch};");
+        return template.with("epoch", orders.epoch()).fill("\nUPDATE ${state}.state SET epoch = ${epoch};");
     }
 
     private String forgetMirror(Layout remaining) {
-        return dropBallast() + scope.with("layout", remaining.id()).render("shard/shard#forget_mirror");
+        return dropBallast() + template.with("layout", remaining.id()).render("shard/shard#forget_mirror");
     }
 
     private String dropBallast() {
-        String ballast = site.names().state() + ".ballast";
-        return Shelf.dropObjects(
+        String ballast = datasetShard.names().state() + ".ballast";
+        return DeferredDrops.dropObjects(
                 "DROP MATERIALIZED VIEW IF EXISTS " + ballast + ";",
                 List.of(new CatalogChange.Added("materialized view", ballast)));
     }

@@ -9,10 +9,10 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -37,9 +37,9 @@ final class LoneCalls {
     private final String write;
     private volatile long nextTryNanos = System.nanoTime();
 
-    LoneCalls(Scope scope) {
-        read = columnsOf(scope.fill("${code}.read_one(?::text[], ?, ?)"));
-        write = columnsOf(scope.fill("${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)"));
+    LoneCalls(SqlTemplate template) {
+        read = columnsOf(template.fill("${code}.read_one(?::text[], ?, ?)"));
+        write = columnsOf(template.fill("${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)"));
     }
 
     record Answer(
@@ -86,7 +86,7 @@ final class LoneCalls {
     Optional<Answer> read(Session session, Operation get, long allowedBytes) {
         return call(
                 session,
-                Ending.BY_ITSELF,
+                CommitMode.BY_ITSELF,
                 get.key(),
                 read,
                 array(get.key()),
@@ -94,7 +94,8 @@ final class LoneCalls {
                 allowedBytes);
     }
 
-    Optional<Answer> write(Session session, Ending ending, Operation operation, Duration rowWait, long allowedBytes) {
+    Optional<Answer> write(
+            Session session, CommitMode ending, Operation operation, Duration rowWait, long allowedBytes) {
         return call(
                 session,
                 ending,
@@ -111,7 +112,7 @@ final class LoneCalls {
     }
 
     private Optional<Answer> call(
-            Session session, Ending ending, List<String> key, String sql, @Nullable Object... parameters) {
+            Session session, CommitMode ending, List<String> key, String sql, @Nullable Object... parameters) {
         try {
             return Optional.of(ending.of(session, () -> session.query(sql, row -> Answer.read(row, key), parameters))
                     .getFirst());

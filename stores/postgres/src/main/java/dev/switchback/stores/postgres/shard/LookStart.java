@@ -1,17 +1,17 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.postgres.catalog.Neighbours;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.codegen.Partitions;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Skips;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -31,9 +31,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
 
     private record Due(
             long format,
-            boolean neighbours,
+            boolean rights,
             boolean partitions,
-            boolean shelf,
+            boolean deferredDrops,
             boolean cascadeStop,
             boolean restored,
             boolean overhauled,
@@ -43,7 +43,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
     public static Optional<LookStart> of(Session session, Names names) {
         session.awaitRepliesFor(REPLY_LIMIT);
         Present present = session.records(
-                        names.scope().render("shard/looks#present"),
+                        names.template().render("shard/looks#present"),
                         Present.class,
                         names.state(),
                         names.code() + ".agreed",
@@ -54,61 +54,61 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (!present.state()) {
             return Optional.empty();
         }
-        Scope scope = names.scope().with("looks", Sql.literal(names.state() + ".looks"));
+        SqlTemplate template = names.template().with("looks", Sql.literal(names.state() + ".looks"));
         Due due = due(session, names, present.home());
         StoredSchema.ofShard(names).requireKnown(due.format());
         if (due.restored()) {
-            session.execute(scope.fill("SELECT ${code}.notice_restore()"));
+            session.execute(template.fill("SELECT ${code}.notice_restore()"));
         }
         if (due.overhauled()) {
-            session.execute(scope.fill("SELECT ${code}.notice_overhaul()"));
+            session.execute(template.fill("SELECT ${code}.notice_overhaul()"));
         }
-        if (due.neighbours()) {
-            new Neighbours(session, names).follow();
+        if (due.rights()) {
+            new DumpAndPublicationRights(session, names).follow();
         }
-        if (due.shelf()) {
-            Shelf.clear(session);
+        if (due.deferredDrops()) {
+            DeferredDrops.clear(session);
         }
         if (due.cascadeStop()) {
-            Pins.mendCascadeStop(session, names);
+            PinnedViews.mendCascadeStop(session, names);
         }
         if (due.partitions()) {
             Partitions.follow(session, names);
         }
-        String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
-        long number = session.number(scope.render("shard/shard#begin_look") + noting);
+        String noting = present.facts() ? template.fill(" FROM ${code}.note_facts()") : "";
+        long number = session.number(template.render("shard/shard#begin_look") + noting);
         return Optional.of(new LookStart(number, present, due.zone()));
     }
 
     /** Whether the next look would have something to do, because a lock was in the way or because it needs no change to become due. */
     static boolean hasWorkLeft(Session session, Names names) {
         Due due = due(session, names, false);
-        return due.neighbours()
-                || due.shelf()
+        return due.rights()
+                || due.deferredDrops()
                 || due.cascadeStop()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
     }
 
     private static Due due(Session session, Names names, boolean noticesRestores) {
-        Scope scope = names.scope()
-                .with("neighbours", new Neighbours(session, names).behind())
-                .with("partitions", names.scope().render("codegen/partitions#any"))
+        SqlTemplate template = names.template()
+                .with("neighbours", new DumpAndPublicationRights(session, names).behind())
+                .with("partitions", names.template().render("codegen/partitions#any"))
                 .with("zone", OwnZone.query(names))
-                .with("restored", noticesRestores ? names.scope().render("shard/looks#restored") : "false")
-                .with("overhauled", noticesRestores ? names.scope().render("codegen/least_epoch#due") : "false")
-                .with("cascadeStop", Pins.cascadeStopIsLost(names))
-                .with("shelf", Shelf.due());
-        return session.records(scope.render("shard/looks#due"), Due.class).getFirst();
+                .with("restored", noticesRestores ? names.template().render("shard/looks#restored") : "false")
+                .with("overhauled", noticesRestores ? names.template().render("codegen/least_epoch#due") : "false")
+                .with("cascadeStop", PinnedViews.cascadeStopIsLost(names))
+                .with("shelf", DeferredDrops.due());
+        return session.records(template.render("shard/looks#due"), Due.class).getFirst();
     }
 
-    /** The query, which has a {@code shape_changed}, with the columns of {@link Stamp#parse} and {@code Changes.fault}. */
+    /** The query, which has a {@code shape_changed}, with the columns of {@link CodeVersion#parse} and {@code Changes.fault}. */
     public static String withStampAndTriggers(Names names, String look, String mirroring) {
-        return names.scope()
+        return names.template()
                 .with("look", look)
                 .with("mirroring", mirroring)
-                .with("stamp", Stamp.query(names))
-                .with("disabledTriggers", names.scope().render("shard/changes#disabled_triggers"))
+                .with("stamp", CodeVersion.query(names))
+                .with("disabledTriggers", names.template().render("shard/changes#disabled_triggers"))
                 .render("shard/looks#with_stamp_and_triggers");
     }
 }

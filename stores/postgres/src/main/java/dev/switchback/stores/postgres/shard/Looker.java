@@ -10,20 +10,20 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
-import dev.switchback.stores.postgres.catalog.Doomed;
-import dev.switchback.stores.postgres.codegen.Arrivals;
-import dev.switchback.stores.postgres.codegen.Bypasses;
+import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.codegen.AttachedPartitions;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Keyless;
 import dev.switchback.stores.postgres.codegen.PassCode;
-import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.codegen.PinnedViews;
 import dev.switchback.stores.postgres.codegen.Spellings;
+import dev.switchback.stores.postgres.codegen.UntriggeredWrites;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a shard holds. */
-public record Looker(Site site) {
+public record Looker(DatasetShard datasetShard) {
 
     private static final Duration SHORTEST_QUIET = Duration.ofSeconds(2);
 
@@ -61,36 +61,39 @@ public record Looker(Site site) {
             List<String> disabledTriggers) {}
 
     Optional<Look> look(DatasetOrders orders) {
-        try (Session session = site.server().background()) {
+        try (Session session = datasetShard.server().background()) {
             return look(session, orders);
         }
     }
 
     private Optional<Look> look(Session session, DatasetOrders orders) {
-        Scope scope = site.names().scope();
-        Optional<LookStart> start = LookStart.of(session, site.names());
+        SqlTemplate template = datasetShard.names().template();
+        Optional<LookStart> start = LookStart.of(session, datasetShard.names());
         if (start.isEmpty()) {
             return Optional.empty();
         }
-        start.get().zone().follow(site.server(), site.names(), session);
-        String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
-                .with("installed", scope.render("shard/shard#installed"))
-                .with("routes", scope.render("shard/shard#routes"))
-                .with("replicaLag", scope.render("shard/shard#replica_lag"))
-                .with("outdated", scope.render("shard/shard#outdated"))
-                .with("totals", PassCode.ofSplit(scope).totals())
+        start.get().zone().follow(datasetShard.server(), datasetShard.names(), session);
+        String look = Flagged.queries(
+                        template, datasetShard.slicing(), datasetShard.names().state(), "true")
+                .with("installed", template.render("shard/shard#installed"))
+                .with("routes", template.render("shard/shard#routes"))
+                .with("replicaLag", template.render("shard/shard#replica_lag"))
+                .with("outdated", template.render("shard/shard#outdated"))
+                .with("totals", PassCode.ofSplit(template).totals())
                 .render("shard/shard#look");
         Seen seen = session.records(
-                        LookStart.withStampAndTriggers(site.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),
+                        LookStart.withStampAndTriggers(
+                                datasetShard.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),
                         Seen.class)
                 .getFirst();
         Installed installed = seen.installed();
         if (installed.admitted()
-                && new EarlierRun(session, site.names(), orders.shards().get(site.index()), seen.boot()).endOnShard()) {
+                && new EarlierRun(session, datasetShard.names(), orders.shards().get(datasetShard.index()), seen.boot())
+                        .endOnShard()) {
             return look(session, orders);
         }
         MigrationOrders migration = orders.migration();
-        Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+        CodeVersion stamp = CodeVersion.parse(seen.stamp(), datasetShard.names());
         Amendment amendment = migration == null ? null : migration.amendment();
         if (migration != null && installed.layout().equals(migration.layout().id())) {
             // Facts would have recovered controllers finish the contract.
@@ -106,12 +109,12 @@ public record Looker(Site site) {
                         seen.verifiedRound(),
                         Stream.concat(
                                         Stream.concat(
-                                                Keyless.fault(session, site.names()).stream(),
-                                                StaleReads.faults(session, site.names()).stream()),
+                                                Keyless.fault(session, datasetShard.names()).stream(),
+                                                StaleReads.faults(session, datasetShard.names()).stream()),
                                         Flagged.faults(
                                                 seen.misfits(),
                                                 seen.differences(),
-                                                new Changes(session, site.names())
+                                                new Changes(session, datasetShard.names())
                                                         .fault(
                                                                 stamp,
                                                                 amendment,
@@ -119,8 +122,8 @@ public record Looker(Site site) {
                                                                 seen.disabledTriggers(),
                                                                 voided(session, seen)))
                                                 .stream())
-                                .map(fault -> Bypasses.advise(session, site.names(), fault))
-                                .map(fault -> Pins.advise(session, site.names(), fault))
+                                .map(fault -> UntriggeredWrites.advise(session, datasetShard.names(), fault))
+                                .map(fault -> PinnedViews.advise(session, datasetShard.names(), fault))
                                 .toList(),
                         seen.open() && migration != null
                                 ? contractBlockers(session, seen, migration.plan())
@@ -152,17 +155,17 @@ public record Looker(Site site) {
                                                 && (migration == null
                                                         || new Unamended(
                                                                         session,
-                                                                        site.names(),
+                                                                        datasetShard.names(),
                                                                         orders.layout(),
                                                                         migration.layout())
                                                                 .holdsUpAnUpgradeOf(stamp)))
-                                || Arrivals.areDue(session, site.names())
-                                || new OwedEpoch(site).isDue(session)
-                                || new Spellings(session, site.names()).callForRefit()
+                                || AttachedPartitions.areDue(session, datasetShard.names())
+                                || new OwedEpoch(datasetShard).isDue(session)
+                                || new Spellings(session, datasetShard.names()).callForRefit()
                         : (seen.outdated()
                                         || stamp.isOfEarlierRelease()
-                                        || new Spellings(session, site.names()).haveChanged()
-                                        || new OwedEpoch(site).isDue(session))
+                                        || new Spellings(session, datasetShard.names()).haveChanged()
+                                        || new OwedEpoch(datasetShard).isDue(session))
                                 && installed.expansion() == null
                                 && !installed.moving(),
                 installed.attached(),
@@ -176,14 +179,17 @@ public record Looker(Site site) {
         return !seen.verdictVoid()
                 ? Optional.empty()
                 : Optional.of(Changes.voidAfter(
-                        seen.verdictStruck() ? Optional.empty() : new Changes(session, site.names()).lastChange(null)));
+                        seen.verdictStruck()
+                                ? Optional.empty()
+                                : new Changes(session, datasetShard.names()).lastChange(null)));
     }
 
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {
         Expansion expansion = Objects.requireNonNull(seen.installed().expansion());
-        List<Blocker> blockers = inTheWayOfDropping(session, site.names(), expansion.dropped(), expansion.strays());
+        List<Blocker> blockers =
+                inTheWayOfDropping(session, datasetShard.names(), expansion.dropped(), expansion.strays());
         if (!expansion.replacements().isEmpty()) {
-            blockers.addAll(HandoverCheck.of(session.begin(""), expansion.replacements(), expansion)
+            blockers.addAll(TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
                     .blockers());
         }
         long quietSeconds = quietSeconds(plan);
@@ -201,9 +207,10 @@ public record Looker(Site site) {
     }
 
     /** {@code strays} is a condition that finds rows which belong to no record. */
-    public static List<Blocker> inTheWayOfDropping(Session session, Names names, List<Doomed> doomed, String strays) {
-        List<Blocker> blockers = new ArrayList<>(Doomed.inTheWay(session, names, doomed));
-        Doomed.usesInFunctions(session, doomed).ifPresent(blockers::add);
+    public static List<Blocker> inTheWayOfDropping(
+            Session session, Names names, List<DropTarget> doomed, String strays) {
+        List<Blocker> blockers = new ArrayList<>(DropTarget.inTheWay(session, names, doomed));
+        DropTarget.usesInFunctions(session, doomed).ifPresent(blockers::add);
         // In a transaction for its lock timeout: a look that gave up would leave its server process waiting.
         if (!strays.equals("false") && session.begin("").isTrue("SELECT " + strays)) {
             blockers.add(Blocker.of(

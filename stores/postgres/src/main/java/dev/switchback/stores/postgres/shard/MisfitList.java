@@ -6,8 +6,8 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -48,11 +48,11 @@ public final class MisfitList {
             int most,
             @Nullable Long tried,
             @Nullable String incomplete) {
-        List<String> key = session.texts(new Scope().render("shard/misfits#key_columns"), table);
+        List<String> key = session.texts(new SqlTemplate().render("shard/misfits#key_columns"), table);
         List<Misfits.Entry> found = key.isEmpty()
                 ? List.of()
                 : session.plainQuery(
-                        new Scope()
+                        new SqlTemplate()
                                 .with("table", table)
                                 .with("condition", condition)
                                 .with("order", String.join(", ", key))
@@ -70,15 +70,15 @@ public final class MisfitList {
 
     /** In key order. */
     public static List<List<String>> keysAfter(
-            Site site, String table, String condition, @Nullable List<String> after, int most) {
-        Scope scope = inKeyOrder(site);
-        String query = scope.with("table", table)
+            DatasetShard datasetShard, String table, String condition, @Nullable List<String> after, int most) {
+        SqlTemplate template = inKeyOrder(datasetShard);
+        String query = template.with("table", table)
                 .with("condition", condition)
-                .with("past", after == null ? "true" : scope.render("shard/misfits#past"))
+                .with("past", after == null ? "true" : template.render("shard/misfits#past"))
                 .with("limit", most)
                 .render("shard/misfits#keys_after");
-        try (Session session = site.server().brief()) {
-            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
+        try (Session session = datasetShard.server().brief()) {
+            Keys.useOwnOperators(session.begin(""), datasetShard.names(), List.of());
             return after == null
                     ? session.query(query, Parcels::key)
                     : session.query(query, Parcels::key, Parcels.parameters(after));
@@ -89,19 +89,19 @@ public final class MisfitList {
      * Within one store. A try that fails again is rolled back, or it would fail the record's writers that have an older
      * snapshot, each time.
      */
-    static void retry(Site site, List<String> key) {
-        Scope scope = inKeyOrder(site);
-        try (Session session = site.server().brief()) {
-            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
-            session.texts(scope.render("shard/misfits#refit"), Parcels.parameters(key));
-            if (!session.isTrue(scope.render("shard/misfits#still_misfit"), Parcels.parameters(key))) {
+    static void retry(DatasetShard datasetShard, List<String> key) {
+        SqlTemplate template = inKeyOrder(datasetShard);
+        try (Session session = datasetShard.server().brief()) {
+            Keys.useOwnOperators(session.begin(""), datasetShard.names(), List.of());
+            session.texts(template.render("shard/misfits#refit"), Parcels.parameters(key));
+            if (!session.isTrue(template.render("shard/misfits#still_misfit"), Parcels.parameters(key))) {
                 session.commit("");
             }
         }
     }
 
-    private static Scope inKeyOrder(Site site) {
-        return site.names().scope().with("order", Keys.partList(site.slicing()));
+    private static SqlTemplate inKeyOrder(DatasetShard datasetShard) {
+        return datasetShard.names().template().with("order", Keys.partList(datasetShard.slicing()));
     }
 
     public static Misfits joined(List<Misfits> shards) {

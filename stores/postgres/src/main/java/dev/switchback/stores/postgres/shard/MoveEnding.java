@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
@@ -12,12 +12,12 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.LateRule;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,9 +34,9 @@ public final class MoveEnding {
     private MoveEnding() {}
 
     /** The old store is gone by now, so nothing else can tell that a new store's disk is from before the end of its copy. */
-    static void requireWholeCopy(Site site) {
-        try (Session session = site.server().brief()) {
-            if (!session.isTrue(site.names().scope().render("move/move_fences#is_whole"))) {
+    static void requireWholeCopy(DatasetShard datasetShard) {
+        try (Session session = datasetShard.server().brief()) {
+            if (!session.isTrue(datasetShard.names().template().render("move/move_fences#is_whole"))) {
                 throw new StoreException(
                         StoreException.Kind.FAILED,
                         "old_disk",
@@ -47,22 +47,29 @@ public final class MoveEnding {
     }
 
     /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
-    public static void leave(Site site, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
-        Transplant transplant = moving.transplant();
-        String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
-        CodeSwap code = new CodeSwap(site.names());
+    public static void leave(
+            DatasetShard datasetShard, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
+        MoveSchema transplant = moving.transplant();
+        String restore =
+                !moving.isOld() ? transplant.atContract() : new Skips(datasetShard.names()).atRemoval(transplant);
+        CodeSwap code = new CodeSwap(datasetShard.names());
         // Dropping the move's triggers waits for readers too.
-        site.stepFrom(installed, transplant.withSequences(installed.tables()), Site.LockMode.EVERYONE, session -> {
-            String ending = of(session, site.names(), installed.tables(), restore);
-            Blueprint blueprint = site.blueprint(session, installed, layout, List.of());
-            code.prepare(session, blueprint);
-            session.commit(site.lock(installed.tables(), transplant.sequenceNames(), Site.LockMode.EVERYONE, attempt)
-                    + ending
-                    + code.activate(blueprint)
-                    + code.dropOld()
-                    + Shelf.dropSchemas(site.names().move())
-                    + code.seal());
-        });
+        datasetShard.stepFrom(
+                installed, transplant.withSequences(installed.tables()), DatasetShard.LockMode.EVERYONE, session -> {
+                    String ending = of(session, datasetShard.names(), installed.tables(), restore);
+                    Blueprint blueprint = datasetShard.blueprint(session, installed, layout, List.of());
+                    code.prepare(session, blueprint);
+                    session.commit(datasetShard.lock(
+                                    installed.tables(),
+                                    transplant.sequenceNames(),
+                                    DatasetShard.LockMode.EVERYONE,
+                                    attempt)
+                            + ending
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + DeferredDrops.dropSchemas(datasetShard.names().move())
+                            + code.seal());
+                });
     }
 
     /** For a transaction that goes on to lock the tables, while the move's functions are still in place. */
@@ -75,7 +82,7 @@ public final class MoveEnding {
                 .filter(session::hasRelation)
                 .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
         String statements = withoutTriggers(planned);
-        for (FactKey dropped : session.records(names.scope().render("shard/changes#dropped_rules"), FactKey.class)) {
+        for (FactKey dropped : session.records(names.template().render("shard/changes#dropped_rules"), FactKey.class)) {
             statements = statementsAbout(dropped)
                     .matcher(statements)
                     .replaceAll(about ->
@@ -83,10 +90,12 @@ public final class MoveEnding {
         }
         return sparingLostPartitions(statements) + "\n"
                 + Sql.lines(
-                        session.texts(names.scope().render("shard/changes#late_settings")), MoveEnding::ifItStillFits)
+                        session.texts(names.template().render("shard/changes#late_settings")),
+                        MoveEnding::ifItStillFits)
                 + "\n"
                 + Sql.lines(
-                        session.texts(names.scope().render("shard/changes#at_the_end")), MoveEnding::unlessItMustDrop)
+                        session.texts(names.template().render("shard/changes#at_the_end")),
+                        MoveEnding::unlessItMustDrop)
                 + "\n";
     }
 
@@ -104,13 +113,14 @@ public final class MoveEnding {
 
     /** For a statement about an index or a constraint that may have been dropped since, or made anew. */
     private static String ifItStillFits(String statement) {
-        return "DO " + Sql.literal(new Scope().with("statement", statement).render("shard/changes#if_it_still_fits"))
+        return "DO "
+                + Sql.literal(new SqlTemplate().with("statement", statement).render("shard/changes#if_it_still_fits"))
                 + ";";
     }
 
     /** A constraint trigger is replaced by dropping it. One that keeps its guard fires as it always did. */
     private static String unlessItMustDrop(String statements) {
-        return statements.startsWith("DROP") ? Shelf.ifAllowed(statements) : statements;
+        return statements.startsWith("DROP") ? DeferredDrops.ifAllowed(statements) : statements;
     }
 
     public static String withoutTriggers(String planned) {

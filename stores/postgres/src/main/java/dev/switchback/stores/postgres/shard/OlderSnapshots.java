@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
 /**
@@ -15,16 +15,16 @@ final class OlderSnapshots {
     private OlderSnapshots() {}
 
     /** Fails as contended while a transaction has a snapshot from before the verdict. */
-    static void requireNone(Site site, Installed installed) {
-        Scope names = site.names().scope();
+    static void requireNone(DatasetShard datasetShard, Installed installed) {
+        SqlTemplate names = datasetShard.names().template();
         String older = names.render("shard/snapshots#older");
-        Scope scope = names.with("older", older);
-        try (Session session = site.server().brief()) {
-            if (session.records(older, Holder.class).isEmpty() || !site.beginFrom(installed, session)) {
+        SqlTemplate template = names.with("older", older);
+        try (Session session = datasetShard.server().brief()) {
+            if (session.records(older, LockHolder.class).isEmpty() || !datasetShard.beginFrom(installed, session)) {
                 return;
             }
-            session.commit(scope.render("shard/snapshots#note"));
-            List<Holder> holders = session.records(scope.render("shard/snapshots#noted"), Holder.class);
+            session.commit(template.render("shard/snapshots#note"));
+            List<LockHolder> holders = session.records(template.render("shard/snapshots#noted"), LockHolder.class);
             if (!holders.isEmpty()) {
                 throw new StoreException(
                                 StoreException.Kind.CONTENDED,

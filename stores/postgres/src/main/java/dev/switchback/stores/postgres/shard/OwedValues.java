@@ -2,20 +2,20 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.Arrivals;
+import dev.switchback.stores.postgres.codegen.AttachedPartitions;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Carries the values that an amendment's swap left for later, or that came with a partition, in short transactions that hold up only their own records' writers. */
-public record OwedValues(Site site) {
+public record OwedValues(DatasetShard datasetShard) {
     static final int RECORDS_AT_ONCE = 200;
 
     /** The statements that hand the owed keys to the next functions, or nothing. They run under the swap's lock, after its own carrying. */
@@ -23,26 +23,26 @@ public record OwedValues(Site site) {
         if (!session.hasRelation(code.oldCode() + ".owed")) {
             return "";
         }
-        Scope scope = blueprint
-                .scope()
+        SqlTemplate template = blueprint
+                .template()
                 .with("oldCode", code.oldCode())
                 .with("codeName", Sql.literal(code.names().code()));
-        return "\n" + scope.render("shard/owed#take_over") + "\n"
-                + scope.render(blueprint.move() == null ? "shard/owed#in_one_database" : "shard/owed#in_a_move");
+        return "\n" + template.render("shard/owed#take_over") + "\n"
+                + template.render(blueprint.move() == null ? "shard/owed#in_one_database" : "shard/owed#in_a_move");
     }
 
     /** Within one database: whether any are left, apart from those that do not fit. */
     static boolean areDue(Session session, Names names) {
-        return session.isTrue(names.scope().render("shard/owed#any_due"));
+        return session.isTrue(names.template().render("shard/owed#any_due"));
     }
 
     /** One chunk, within one database. False if none are left, or if they must wait. */
     public boolean carrySome() {
-        return carrySome(RECORDS_AT_ONCE, new long[0], Ending.BY_ITSELF) || carryArrivals();
+        return carrySome(RECORDS_AT_ONCE, new long[0], CommitMode.BY_ITSELF) || carryArrivals();
     }
 
     /** The same in one end of a move's link. */
-    public boolean carrySome(DatasetOrders orders, boolean isOld, int link, Ending ending) {
+    public boolean carrySome(DatasetOrders orders, boolean isOld, int link, CommitMode ending) {
         long[] mirrorAt = orders.shards().stream()
                 .flatMap(each -> each.routes().stream())
                 .mapToLong(route -> route.authority().equals(orders.layout().id()) == isOld
@@ -53,17 +53,17 @@ public record OwedValues(Site site) {
     }
 
     /** Sends all that a link's new store owes of the records that it serves. The old store does that as it closes. */
-    public void sendAll(int link, Ending ending) {
+    public void sendAll(int link, CommitMode ending) {
         boolean more;
         do {
             more = pastRefusals(link, most -> sendSome(link, most, ending));
         } while (more);
     }
 
-    private boolean sendSome(int link, int most, Ending ending) {
-        String send = site.names().scope().fill("SELECT ${code}.send_owed(?, ?)");
-        try (Session session = site.server().foreground()) {
-            return Stamp.read(session, site.names()).valuesOwed()
+    private boolean sendSome(int link, int most, CommitMode ending) {
+        String send = datasetShard.names().template().fill("SELECT ${code}.send_owed(?, ?)");
+        try (Session session = datasetShard.server().foreground()) {
+            return CodeVersion.read(session, datasetShard.names()).valuesOwed()
                     && ending.of(session, () -> session.isTrue(send, link, most));
         }
     }
@@ -82,34 +82,34 @@ public record OwedValues(Site site) {
                 }
             }
         }
-        try (Session session = site.server().background()) {
-            session.texts(site.names().scope().render("shard/owed#give_up_first"), link);
+        try (Session session = datasetShard.server().background()) {
+            session.texts(datasetShard.names().template().render("shard/owed#give_up_first"), link);
             return true;
         }
     }
 
     private boolean carryArrivals() {
-        try (Session session = site.server().background()) {
-            return Arrivals.carrySome(session, site.names(), RECORDS_AT_ONCE);
+        try (Session session = datasetShard.server().background()) {
+            return AttachedPartitions.carrySome(session, datasetShard.names(), RECORDS_AT_ONCE);
         }
     }
 
-    private boolean carrySome(int most, long[] mirrorAt, Ending ending) {
-        try (Session session = site.server().background()) {
-            Stamp stamp = Stamp.read(session, site.names());
+    private boolean carrySome(int most, long[] mirrorAt, CommitMode ending) {
+        try (Session session = datasetShard.server().background()) {
+            CodeVersion stamp = CodeVersion.read(session, datasetShard.names());
             if (!stamp.valuesOwed()) {
                 return false;
             }
             int carried = ending.of(
                             session,
                             () -> session.query(
-                                    site.names().scope().render("shard/owed#carry_owed"),
+                                    datasetShard.names().template().render("shard/owed#carry_owed"),
                                     row -> row.getInt(1),
                                     most,
                                     mirrorAt))
                     .getFirst();
             if (carried < 0) {
-                session.execute(stamp.settle(site.names()));
+                session.execute(stamp.settle(datasetShard.names()));
             }
             return carried > 0;
         }

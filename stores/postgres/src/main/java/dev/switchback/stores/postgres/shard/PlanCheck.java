@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.codegen.Blueprint;
@@ -24,7 +24,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
     public static void require(Session session, Blueprint blueprint) {
         Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
         PlanCheck check = new PlanCheck(session, blueprint, migration.next(), migration.expansion(), new Refusals());
-        List<Probe.Use> uses = check.recordProbe().uses();
+        List<QueryDescriber.Use> uses = check.recordProbe().uses();
         check.recordIsWhole();
         check.recordReadsOnlyTheNewLayout(uses);
         check.readsNothingOutside("record", uses);
@@ -38,8 +38,8 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
         check.refusals().throwIfAny();
     }
 
-    private Probe recordProbe() {
-        return new Probe(session, blueprint.keys().names(), "record", next.query());
+    private QueryDescriber recordProbe() {
+        return new QueryDescriber(session, blueprint.keys().names(), "record", next.query());
     }
 
     private void recordIsWhole() {
@@ -61,7 +61,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
         given.stream().filter(field -> !wanted.contains(field)).forEach(this::refuseNewOnly);
     }
 
-    private void recordReadsOnlyTheNewLayout(List<Probe.Use> uses) {
+    private void recordReadsOnlyTheNewLayout(List<QueryDescriber.Use> uses) {
         uses.stream()
                 .filter(use -> isDoomed(use.table(), use.column()))
                 .map(use -> use.table() + (use.column() == null ? "" : "." + use.column()))
@@ -78,9 +78,9 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
                         "point it at a table of the new layout"));
     }
 
-    private void newTable(MappedTable table, List<Probe.Use> uses) {
+    private void newTable(MappedTable table, List<QueryDescriber.Use> uses) {
         DatasetCheck.requireComparableKey(blueprint.keys(), table, refusals);
-        Probe rows = Probe.overRecord(
+        QueryDescriber rows = QueryDescriber.overRecord(
                 session,
                 blueprint.keys().names(),
                 "rows of " + table.table().shortName(),
@@ -89,7 +89,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
         readsOnlyTheRecord(rows, table.source() == TableSpec.Source.QUERY);
         String prefix = table.table().shortName() + ".";
         for (Column column : table.table().columns()) {
-            boolean read = uses.contains(new Probe.Use(table.name(), column.name()));
+            boolean read = uses.contains(new QueryDescriber.Use(table.name(), column.name()));
             if (column.generated()) {
                 continue;
             }
@@ -143,7 +143,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
         if (normalize == null) {
             return;
         }
-        Probe probe = Probe.overRecord(
+        QueryDescriber probe = QueryDescriber.overRecord(
                 session, blueprint.keys().names(), "normalize", blueprint.old().fields(), normalize);
         readsOnlyTheRecord(probe, true);
         List<String> given = Table.names(probe.columns());
@@ -156,10 +156,10 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
     }
 
     /** The dataset's tables may not hold the record yet, and contract drops some of them. */
-    private void readsOnlyTheRecord(Probe query, boolean fromThePlan) {
-        List<Probe.Use> uses = query.uses();
+    private void readsOnlyTheRecord(QueryDescriber query, boolean fromThePlan) {
+        List<QueryDescriber.Use> uses = query.uses();
         uses.stream()
-                .map(Probe.Use::table)
+                .map(QueryDescriber.Use::table)
                 .distinct()
                 .filter(blueprint.tableNames()::contains)
                 .forEach(table -> refusals.add(CODE, query.what() + " reads " + table, "take the value from record"));
@@ -169,9 +169,9 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
         }
     }
 
-    private void readsNothingOutside(String what, List<Probe.Use> uses) {
+    private void readsNothingOutside(String what, List<QueryDescriber.Use> uses) {
         uses.stream()
-                .map(Probe.Use::table)
+                .map(QueryDescriber.Use::table)
                 .distinct()
                 .filter(table -> !blueprint.tableNames().contains(table))
                 .forEach(table -> refusals.add(
@@ -195,7 +195,7 @@ public record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expa
     }
 
     private boolean isDoomed(String table, @Nullable String column) {
-        return expansion.doomed().contains(new Doomed(table, null))
-                || expansion.doomed().contains(new Doomed(table, column));
+        return expansion.doomed().contains(new DropTarget(table, null))
+                || expansion.doomed().contains(new DropTarget(table, column));
     }
 }

@@ -10,16 +10,16 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.jdbc.Ending;
+import dev.switchback.stores.postgres.jdbc.CodeSwapGate;
+import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.jdbc.Standstill;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -50,26 +50,26 @@ final class PostgresAuthority implements Authority {
     private static final String MIRRORED = "MIRRORED";
     private static final String UNSETTLED = "UNSETTLED";
 
-    private final Site site;
-    private final Ending ending;
-    private final Standstill standstill;
+    private final DatasetShard datasetShard;
+    private final CommitMode ending;
+    private final CodeSwapGate codeSwapGate;
     private final LoneCalls lone;
     private final String read;
     private final String list;
     private final String listWithOptions;
     private final String write;
 
-    PostgresAuthority(Site site, Ending ending) {
-        this.site = site;
+    PostgresAuthority(DatasetShard datasetShard, CommitMode ending) {
+        this.datasetShard = datasetShard;
         this.ending = ending;
-        standstill = site.server().standstill(site.names());
-        Scope scope = site.names().scope();
-        lone = new LoneCalls(scope);
-        read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
-        list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
-        listWithOptions = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?, ?::integer, ?::integer)"));
+        codeSwapGate = datasetShard.server().codeSwapGate(datasetShard.names());
+        SqlTemplate template = datasetShard.names().template();
+        lone = new LoneCalls(template);
+        read = ReplyLimit.query(template.fill("${code}.read(?::text[], ?)"));
+        list = ReplyLimit.query(template.fill("${code}.list(?::text[], ?, ?, ?)"));
+        listWithOptions = ReplyLimit.query(template.fill("${code}.list(?::text[], ?, ?, ?, ?::integer, ?::integer)"));
         write = ReplyLimit.query(
-                scope.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
+                template.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
     }
 
     /** {@code number} counts the operations from 1. Only the row that says that the records are mirrored has {@code wroteMore}. */
@@ -105,27 +105,28 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers read(List<Operation> gets) {
-        return new ConditionalReads(site).around(gets, () -> readRecords(gets));
+        return new ConditionalReads(datasetShard).around(gets, () -> readRecords(gets));
     }
 
     private Answers readRecords(List<Operation> gets) {
         if (gets.size() == 1 && lone.areInstalled()) {
             Optional<LoneCalls.Answer> answer = ReplyLimit.within(
-                    site.server(),
+                    datasetShard.server(),
                     ReplyLimit.USUAL_BYTES,
                     true,
                     allowed -> call(
-                            () -> site.server().reading(gets),
+                            () -> datasetShard.server().reading(gets),
                             session -> lone.read(session, gets.getFirst(), allowed)));
             if (answer.isPresent()) {
                 return alone(answer.get());
             }
         }
         return separately(ReplyLimit.within(
-                site.server(),
+                datasetShard.server(),
                 ReplyLimit.USUAL_BYTES,
                 gets.size() == 1,
-                allowed -> call(() -> site.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
+                allowed ->
+                        call(() -> datasetShard.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
     }
 
     @Override
@@ -143,13 +144,13 @@ final class PostgresAuthority implements Authority {
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
         return together(() -> ReplyLimit.within(
-                site.server(),
+                datasetShard.server(),
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
                 allowed -> Errors.unlessUndefined(
                         true,
                         () -> call(
-                                site.server()::foreground,
+                                datasetShard.server()::foreground,
                                 listWithOptions,
                                 allowed,
                                 after,
@@ -159,7 +160,7 @@ final class PostgresAuthority implements Authority {
                                 link,
                                 LARGEST_LISTED_BYTES),
                         () -> call(
-                                site.server()::foreground,
+                                datasetShard.server()::foreground,
                                 list,
                                 allowed,
                                 after,
@@ -175,7 +176,7 @@ final class PostgresAuthority implements Authority {
                     writes,
                     false,
                     allowed -> call(
-                            site.server()::foreground,
+                            datasetShard.server()::foreground,
                             session -> lone.write(session, ending, writes.getFirst(), rowWait, allowed)));
             if (answer.isPresent()) {
                 return alone(answer.get());
@@ -195,7 +196,7 @@ final class PostgresAuthority implements Authority {
                 atomic,
                 allowed -> call(
                         ending,
-                        site.server()::foreground,
+                        datasetShard.server()::foreground,
                         write,
                         allowed,
                         texts(writes, each -> each.kind().name()),
@@ -215,7 +216,7 @@ final class PostgresAuthority implements Authority {
             expectedBytes += each.body() == null ? 0 : each.body().length();
         }
         try {
-            return ReplyLimit.within(site.server(), expectedBytes, atomic || writes.size() == 1, call);
+            return ReplyLimit.within(datasetShard.server(), expectedBytes, atomic || writes.size() == 1, call);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.LOST) {
                 doubt(writes, e.getCause() instanceof SQLWarning);
@@ -225,8 +226,12 @@ final class PostgresAuthority implements Authority {
     }
 
     private void doubt(List<Operation> writes, boolean committed) {
-        site.server().standbys().doubt(writes.stream().map(Operation::key).toList());
-        Runnable note = () -> Unconfirmed.note(site.server(), site.names(), keyParts(writes), committed);
+        datasetShard
+                .server()
+                .standbys()
+                .doubt(writes.stream().map(Operation::key).toList());
+        Runnable note =
+                () -> Unconfirmed.note(datasetShard.server(), datasetShard.names(), keyParts(writes), committed);
         if (committed) {
             note.run();
         } else {
@@ -236,10 +241,10 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
-        return call(Ending.BY_ITSELF, sessions, sql, parameters);
+        return call(CommitMode.BY_ITSELF, sessions, sql, parameters);
     }
 
-    private List<Row> call(Ending end, Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+    private List<Row> call(CommitMode end, Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
         List<Row> rows = call(sessions, session -> {
             List<Row> found = end.of(session, () -> session.query(sql, Row::read, parameters));
             if (found.stream().anyMatch(Row::isApplied)) {
@@ -256,7 +261,11 @@ final class PostgresAuthority implements Authority {
             return callOnce(sessions, work);
         } catch (StoreException e) {
             if (e.code().equals(Unconfirmed.CODE)) {
-                site.server().standbys().notesOf(site.names()).await(site.server(), site.names());
+                datasetShard
+                        .server()
+                        .standbys()
+                        .notesOf(datasetShard.names())
+                        .await(datasetShard.server(), datasetShard.names());
                 return callOnce(sessions, work);
             }
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
@@ -272,7 +281,7 @@ final class PostgresAuthority implements Authority {
         Session session = sessions.get();
         T answer;
         try (session) {
-            answer = standstill.call(() -> ending.answering(session, () -> work.apply(session)));
+            answer = codeSwapGate.call(() -> ending.answering(session, () -> work.apply(session)));
             session.awaitOtherMoves();
         } catch (StoreException e) {
             if (e.code().equals(Errors.OPERATION_REFUSED)) {
@@ -286,7 +295,11 @@ final class PostgresAuthority implements Authority {
 
     private void awaitStandbys(Session ended) {
         ended.seen()
-                .ifPresent(seen -> site.server().standbys().confirmedReads().await(site.server(), seen, STANDBYS_WAIT));
+                .ifPresent(seen -> datasetShard
+                        .server()
+                        .standbys()
+                        .confirmedReads()
+                        .await(datasetShard.server(), seen, STANDBYS_WAIT));
     }
 
     private Answers alone(LoneCalls.Answer answer) {
@@ -358,8 +371,9 @@ final class PostgresAuthority implements Authority {
 
     /** Never throws: the other writes of the group have committed, and their replies must say so. */
     private DataReply stale() {
-        try (Session session = site.server().asking()) {
-            return new DataReply.Stale(session.records(site.names().scope().render("shard/shard#routes"), Route.class));
+        try (Session session = datasetShard.server().asking()) {
+            return new DataReply.Stale(
+                    session.records(datasetShard.names().template().render("shard/shard#routes"), Route.class));
         } catch (StoreException e) {
             return DataReply.failed(503, "stale_epoch", "the epoch is stale, and the shard's routes could not be read");
         }

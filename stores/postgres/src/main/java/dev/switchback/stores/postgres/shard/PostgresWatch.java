@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
-import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.sql.Names;
@@ -12,41 +12,45 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Has a database's {@link Pulse} cover what one dataset's looks read there. */
+/** Has a database's {@link ChangePoller} cover what one dataset's looks read there. */
 public final class PostgresWatch implements Watch {
-    private final Site site;
-    private final Pulse pulse;
+    private final DatasetShard datasetShard;
+    private final ChangePoller pulse;
     private final @Nullable String glance;
-    private Pulse.@Nullable Listener listener;
+    private ChangePoller.@Nullable Listener listener;
 
-    /** {@code glance} is as in {@link Pulse#listen}. */
-    public PostgresWatch(Site site, Pulse pulse, @Nullable String glance) {
-        this.site = site;
+    /** {@code glance} is as in {@link ChangePoller#listen}. */
+    public PostgresWatch(DatasetShard datasetShard, ChangePoller pulse, @Nullable String glance) {
+        this.datasetShard = datasetShard;
         this.pulse = pulse;
         this.glance = glance;
     }
 
     /** With no migration, our own tables change only by orders and restarts. */
-    public static Watch ofShard(Site site, Pulse pulse, @Nullable MigrationOrders migration) {
+    public static Watch ofShard(DatasetShard datasetShard, ChangePoller pulse, @Nullable MigrationOrders migration) {
         return new PostgresWatch(
-                site,
+                datasetShard,
                 pulse,
                 migration == null
                         ? null
-                        : site.names()
-                                .scope()
+                        : datasetShard
+                                .names()
+                                .template()
                                 .with("quietMillis", Looker.quietSeconds(migration.plan()) * 1000)
                                 .render("jdbc/pulse#glance_at_mirror"));
     }
 
-    public static Watch ofLink(Site site, Pulse pulse, int link) {
+    public static Watch ofLink(DatasetShard datasetShard, ChangePoller pulse, int link) {
         return new PostgresWatch(
-                site, pulse, site.names().scope().with("link", link).render("jdbc/pulse#glance_at_link"));
+                datasetShard,
+                pulse,
+                datasetShard.names().template().with("link", link).render("jdbc/pulse#glance_at_link"));
     }
 
     @Override
     public boolean cover(Runnable changed) {
-        Optional<Subjects> found = glance == null ? site.server().routineLooks().inTurn(this::subjects) : subjects();
+        Optional<Subjects> found =
+                glance == null ? datasetShard.server().routineLooks().inTurn(this::subjects) : subjects();
         if (found.isPresent() && (listener == null || !listener.subjects().equals(found.get()))) {
             close();
             listener = pulse.listen(found.get(), glance, changed);
@@ -55,11 +59,11 @@ public final class PostgresWatch implements Watch {
     }
 
     private Optional<Subjects> subjects() {
-        Names names = site.names();
+        Names names = datasetShard.names();
         String schemas = Sql.textArray(List.of(names.state(), names.code(), names.sql(), names.move(), names.feed()));
-        try (Session session = site.server().brief()) {
+        try (Session session = datasetShard.server().brief()) {
             return session
-                    .records(names.scope().with("schemas", schemas).render("jdbc/pulse#subjects"), Subjects.class)
+                    .records(names.template().with("schemas", schemas).render("jdbc/pulse#subjects"), Subjects.class)
                     .stream()
                     .findFirst()
                     .filter(_ -> !LookStart.hasWorkLeft(session, names));

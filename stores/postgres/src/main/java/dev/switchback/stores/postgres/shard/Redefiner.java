@@ -6,16 +6,16 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.codegen.Facts;
-import dev.switchback.stores.postgres.codegen.Trust;
+import dev.switchback.stores.postgres.codegen.TrustCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
-import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,9 +69,9 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
         return new Redefiner(names, wanted, next);
     }
 
-    void giveObjects(Site site, Installed installed) {
+    void giveObjects(DatasetShard datasetShard, Installed installed) {
         if (wanted.stream().anyMatch(this::comesFirst)) {
-            site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
+            datasetShard.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
                 giveObjects(session);
                 session.commit("");
             });
@@ -79,10 +79,15 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
     }
 
     /** {@code drops} make way for the rules that this shard will have built again, if it does not have them as amended. */
-    void giveTheRest(Site site, Installed installed, LockAttempt attempt, boolean inAMove, List<Redefinition> drops) {
+    void giveTheRest(
+            DatasetShard datasetShard,
+            Installed installed,
+            LockAttempt attempt,
+            boolean inAMove,
+            List<Redefinition> drops) {
         if (!wanted.stream().allMatch(this::comesFirst)) {
-            site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
-                String lock = site.lock(installed.tables(), LockMode.EVERYONE, attempt);
+            datasetShard.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
+                String lock = datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt);
                 if (inAMove && Facts.areKept(session, names)) {
                     new StalePartitions(session, names, wanted).setAside(lock);
                 }
@@ -173,7 +178,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
                 noteView(session, each);
             }
         }
-        session.execute("SET LOCAL check_function_bodies = on;" + new Trust(names).bindGuards());
+        session.execute("SET LOCAL check_function_bodies = on;" + new TrustCode(names).bindGuards());
         if (!toCompare.isEmpty()) {
             Map<FactKey, Held> after = held(session, names);
             toCompare.forEach(each -> requireEqual(each, after.get(each.key())));
@@ -184,7 +189,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
                 Stream.concat(due.stream().map(Redefinition::key), sideEffects(session, before, toMake))
                         .toList());
         due.forEach(each -> session.texts(
-                names.scope().render("shard/changes#note_carried"),
+                names.template().render("shard/changes#note_carried"),
                 each.key().holder(),
                 each.key().kind(),
                 each.key().name(),
@@ -255,9 +260,9 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
             return Objects.toString(each.definition()).contains("$" + body + "$");
         }
         session.execute("SAVEPOINT comparing; SET LOCAL search_path = pg_catalog, pg_temp");
-        Scope scope = names.scope();
+        SqlTemplate template = names.template();
         List<String> held = session.texts(
-                scope.with("objects", scope.render("codegen/fact_kinds#objects"))
+                template.with("objects", template.render("codegen/fact_kinds#objects"))
                         .render("shard/namesakes#defining_a_type"),
                 holder);
         session.execute("ROLLBACK TO comparing");
@@ -290,7 +295,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
         String make = Objects.toString(each.make());
         return each.isNew() && each.key().kind().equals("partition")
                 ? "DO "
-                        + Sql.literal(names.scope()
+                        + Sql.literal(names.template()
                                 .with("table", Sql.literal(each.key().holder()))
                                 .with("statement", Sql.literal(make))
                                 .render("shard/make_partition"))
@@ -325,7 +330,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
     }
 
     static Map<FactKey, Held> held(Session session, Names names) {
-        return session.records(names.scope().render("shard/changes#held"), Held.class).stream()
+        return session.records(names.template().render("shard/changes#held"), Held.class).stream()
                 .collect(Collectors.toMap(Held::key, each -> each, (first, _) -> first));
     }
 }

@@ -46,7 +46,7 @@ record StalePartitions(Session session, Names names, List<Redefinition> wanted) 
                 .forEach(each -> requireNoHeir(each, stale));
         List<String> gone = namesOf(stale.stream());
         session.execute("DO "
-                + Sql.literal(names.scope()
+                + Sql.literal(names.template()
                         .with("stale", Sql.textArray(gone))
                         .with(
                                 "madeAgain",
@@ -110,7 +110,7 @@ record StalePartitions(Session session, Names names, List<Redefinition> wanted) 
 
     private boolean hasRows(Redefinition partition) {
         return session.isTrue(
-                names.scope().render("shard/stale_partitions#has_rows"),
+                names.template().render("shard/stale_partitions#has_rows"),
                 partition.key().name());
     }
 

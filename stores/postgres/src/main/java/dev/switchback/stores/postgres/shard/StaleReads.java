@@ -10,7 +10,7 @@ import dev.switchback.stores.postgres.codegen.Lags.Lag;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +46,7 @@ public record StaleReads(Session session, List<Lag> lags) {
             Set<String> names = Set.copyOf(lag.stale());
             session
                     .texts(
-                            new Scope().render("plan/safeguards#tied_by_actions"),
+                            new SqlTemplate().render("plan/safeguards#tied_by_actions"),
                             lag.written(),
                             lag.tables().toArray(String[]::new))
                     .stream()

@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the store that a move has ended in, while the other store still has its tables. */
-public record Survivor(Site site, String name) {
+public record Survivor(DatasetShard datasetShard, String name) {
 
     /** The epoch at which the move ended, if this disk is from before that. */
     public Optional<Epoch> missedEnd(Leftovers leftovers) {
@@ -30,10 +30,10 @@ public record Survivor(Site site, String name) {
     }
 
     private boolean hadComeToServeAlone(Epoch epoch) {
-        try (Session session = site.server().brief()) {
-            return Installed.read(session, site.names())
+        try (Session session = datasetShard.server().brief()) {
+            return Installed.read(session, datasetShard.names())
                     .map(installed -> installed.moving() ? "in_a_move" : "ordinary")
-                    .map(query -> site.names().scope().render("shard/survivor#" + query))
+                    .map(query -> datasetShard.names().template().render("shard/survivor#" + query))
                     .filter(query -> session.isTrue(query, epoch.value()))
                     .isPresent();
         }

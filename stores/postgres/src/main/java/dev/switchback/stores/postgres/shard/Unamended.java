@@ -3,17 +3,17 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
-import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record Unamended(Session session, Names names, Layout old, Layout next) {
     private static final Pattern TAKES_EVERY_COLUMN = Pattern.compile("(?i)\\*\\s*(,|FROM\\b)|\\b(TABLE|NATURAL)\\b");
 
-    public boolean holdsUpAnUpgradeOf(Stamp stamp) {
+    public boolean holdsUpAnUpgradeOf(CodeVersion stamp) {
         return stamp.isOfEarlierRelease() && !canBeLeftOut();
     }
 
@@ -46,7 +46,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
         List<Changes.Column> renamed = new ArrayList<>();
         if (Facts.areKept(session, names)) {
             renamed.addAll(
-                    session.records(names.scope().render("shard/changes#renamed_columns"), Changes.Column.class));
+                    session.records(names.template().render("shard/changes#renamed_columns"), Changes.Column.class));
         }
         addedColumns().stream()
                 .filter(this::isNamed)
@@ -82,7 +82,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
         if (!canBeLeftOut()) {
             return Optional.empty();
         }
-        List<Doomed> added = addedColumns();
+        List<DropTarget> added = addedColumns();
         return Optional.of(new AgreedTables(
                 Facts.areKept(session, names) ? rekeyedTables() : List.of(),
                 added,
@@ -97,11 +97,11 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
                         render(Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping"));
     }
 
-    private List<Doomed> addedColumns() {
+    private List<DropTarget> addedColumns() {
         return new Changes(session, names)
                 .found().columns().stream()
                         .filter(column -> column.was() == null)
-                        .map(column -> new Doomed(column.relation(), column.now()))
+                        .map(column -> new DropTarget(column.relation(), column.now()))
                         .toList();
     }
 
@@ -112,16 +112,16 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
                 .toList();
     }
 
-    private String render(String template) {
-        Scope scope = names.scope()
-                .with("renamed", names.scope().render("shard/changes#renamed_columns"))
-                .with("ofAColumn", names.scope().render("codegen/facts#of_a_column"));
-        return scope.with("rekeyed", scope.render("shard/changes#rekeyed_tables"))
-                .with("agreedKeys", scope.render("shard/changes#agreed_keys"))
-                .render("shard/changes#" + template);
+    private String render(String section) {
+        SqlTemplate template = names.template()
+                .with("renamed", names.template().render("shard/changes#renamed_columns"))
+                .with("ofAColumn", names.template().render("codegen/facts#of_a_column"));
+        return template.with("rekeyed", template.render("shard/changes#rekeyed_tables"))
+                .with("agreedKeys", template.render("shard/changes#agreed_keys"))
+                .render("shard/changes#" + section);
     }
 
-    private boolean isNamed(Doomed column) {
+    private boolean isNamed(DropTarget column) {
         return Stream.of(old, next)
                 .flatMap(layout -> SqlText.mentions(Objects.toString(layout.record(), "")).stream())
                 .anyMatch(mention -> mention.name().equals(column.column()));
@@ -134,7 +134,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     /** Each release's view of a layout ends with the layout's query in parentheses, and the server prints that with its columns named. */
     private String asUnderstood(Layout layout) {
         String view = session.texts(
-                        names.scope().render("shard/changes#view_of_layout"),
+                        names.template().render("shard/changes#view_of_layout"),
                         layout.id().equals(old.id()) ? "old" : "new")
                 .getFirst();
         List<Lexeme> lexemes = SqlText.statements(view).getFirst();

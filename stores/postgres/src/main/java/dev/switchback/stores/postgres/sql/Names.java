@@ -70,9 +70,9 @@ public record Names(String dataset, String state, String code) {
         return Sql.literal("switchback." + purpose + "_" + (dataset.hashCode() & Integer.MAX_VALUE));
     }
 
-    public Scope scope() {
+    public SqlTemplate template() {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
-        Scope gate = new Scope().with("gatePrefix", Sql.literal("switchbackgate_" + dataset + "_"));
+        SqlTemplate gate = new SqlTemplate().with("gatePrefix", Sql.literal("switchbackgate_" + dataset + "_"));
         return gate.with("gates", gate.render("codegen/gate#schemas"))
                 .with("gateName", Sql.literal(gate()))
                 .with("gateLock", GATE_LOCKS + ", " + lock)

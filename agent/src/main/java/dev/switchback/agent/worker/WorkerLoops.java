@@ -1,0 +1,135 @@
+package dev.switchback.agent.worker;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.stores.api.Watch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** A worker's loops: one that looks at the store, others that act on what it saw, and what each is waiting for. */
+public final class WorkerLoops implements AutoCloseable {
+    /** The pause of a loop that has nothing to do before the next look. */
+    public static final Duration UNTIL_A_LOOK = Loops.UNTIL_RAISED;
+
+    private static final Object ANY_ORDERS = new Object();
+
+    private final String name;
+    private final Supplier<Object> orders;
+    private final Loops loops = new Loops();
+    private final Signal lookNow = new Signal();
+    private final Signal looked = new Signal();
+    private final Rest rest = new Rest(lookNow::raise);
+    private final AtomicBoolean askedForLook = new AtomicBoolean();
+    private final Trouble looking;
+    private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
+
+    /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
+    public WorkerLoops(String name, Supplier<Object> orders) {
+        this.name = name;
+        this.orders = orders;
+        this.looking = new Trouble(name);
+    }
+
+    /** For one loop. Of several at once, {@link #trouble} tells the one that was made first. */
+    public Trouble newTrouble() {
+        Trouble trouble = new Trouble(name);
+        troubles.add(trouble);
+        return trouble;
+    }
+
+    /** The task calls {@link #looked} when it has something to act on. */
+    public void startLooking(Loops.Task look) {
+        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, look));
+    }
+
+    /**
+     * The same for looks that may come to {@link Rest}. A store that is out of reach costs little to ask, and gets the usual pause,
+     * so that its return is seen.
+     *
+     * @param news raised after a look that was {@link #askForLook asked for}
+     */
+    public void startLooking(Supplier<Optional<Rest.Settled>> look, Supplier<List<Watch>> watches, Signal news) {
+        loops.start(
+                name + " look",
+                lookNow,
+                () -> blind().isPresent() ? AgentReport.INTERVAL : rest.pause(),
+                () -> looking.watch(ANY_ORDERS, () -> {
+                    boolean asked = askedForLook.getAndSet(false);
+                    rest.look(look, watches);
+                    if (asked) {
+                        news.raise();
+                    }
+                }),
+                rest::end);
+    }
+
+    /** Between looks too, unless they rest. */
+    public void afterEachLook(String what, Trouble trouble, Loops.Task task) {
+        afterEachLook(what, trouble, () -> isResting() ? UNTIL_A_LOOK : AgentReport.INTERVAL, task);
+    }
+
+    /** And after each pause. */
+    public void afterEachLook(String what, Trouble trouble, Supplier<Duration> pause, Loops.Task task) {
+        loops.start(name + " " + what, looked, pause, () -> trouble.watch(orders.get(), task), () -> {});
+    }
+
+    public void every(Duration pause, String what, Trouble trouble, Loops.Task task) {
+        loops.start(name + " " + what, new Signal(), pause, () -> trouble.watch(orders.get(), task));
+    }
+
+    public boolean isResting() {
+        return rest.isResting();
+    }
+
+    /** Looks that do not rest come soon enough. */
+    public void askForLook() {
+        if (isResting()) {
+            askedForLook.set(true);
+            lookNow.raise();
+        }
+    }
+
+    public void looked() {
+        looked.raise();
+    }
+
+    public void lookNow() {
+        lookNow.raise();
+    }
+
+    public void ordersChanged() {
+        rest.disturb();
+        looked.raise();
+        lookNow.raise();
+    }
+
+    /** Keeps a loop from acting twice on one look. */
+    public void awaitFreshLook() throws InterruptedException {
+        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
+    }
+
+    /** Why the store cannot be looked at, if it cannot. */
+    public Optional<Blocker> blind() {
+        return looking.under(ANY_ORDERS);
+    }
+
+    public Optional<Blocker> trouble() {
+        Object current = orders.get();
+        return troubles.stream()
+                .flatMap(trouble -> trouble.under(current).stream())
+                .findFirst();
+    }
+
+    public boolean closed() {
+        return loops.closed();
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+}

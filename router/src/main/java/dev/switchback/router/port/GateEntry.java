@@ -1,0 +1,31 @@
+package dev.switchback.router.port;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store's {@code enter} gives.
+ *
+ * @param layout outside a move there is none
+ * @param gaps counts the lost commits that a new store has rolled forward
+ * @param passDigest the SHA-256 of a new store's pass, in hex
+ * @param links the server's links that have a valid fence, and none outside a move
+ */
+record GateEntry(
+        String gate,
+        boolean checksEveryCommit,
+        @Nullable LayoutId layout,
+        boolean old,
+        long gaps,
+        @Nullable String passDigest,
+        List<LinkState> links) {
+
+    /** @param open the store is the authority for every slice */
+    record LinkState(int link, boolean open, boolean alone, List<Epoch> epochs) {}
+
+    boolean moving() {
+        return !links.isEmpty();
+    }
+}

@@ -1,0 +1,209 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Frontend;
+import dev.switchback.pgwire.MessageReader;
+import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.WireException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A client's messages in their order, with simple queries cut into pieces. It keeps those that may have to be sent again. */
+final class ClientMessages {
+    private static final int REPLAY_BYTES = 256 << 10;
+    private static final int BYTES_PER_MESSAGE = 48;
+    private static final String TYPES = "BCDEFHPQSXcdf";
+
+    private final SessionMemory memory;
+    private final Function<CharSequence, StatementCutter> cutters;
+    private final MessageReader reader = new MessageReader(this::streams);
+    private final ArrayDeque<Message> returned = new ArrayDeque<>(2);
+    private long returnedBytes;
+    private @Nullable List<Message> replay;
+    private long replayBytes;
+    private @Nullable Query query;
+    private boolean midMessage;
+
+    ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters) {
+        this.memory = memory;
+        this.cutters = cutters;
+    }
+
+    /** SQL has to be read whole. */
+    private boolean streams(char type, int bytes) {
+        if (type == Frontend.QUERY || type == Frontend.PARSE) {
+            memory.requireForWhole(bytes);
+            return false;
+        }
+        if (type == Frontend.BIND || type == Frontend.COPY_DATA || type == Frontend.FUNCTION_CALL) {
+            return true;
+        }
+        throw WireException.malformed("a message of type " + (int) type + " cannot have " + bytes + " bytes");
+    }
+
+    void add(ByteBuf arrived) {
+        reader.add(arrived);
+    }
+
+    boolean isFull() {
+        return reader.unreadBytes() >= Buffers.FULL_BYTES;
+    }
+
+    long heldBytes() {
+        return reader.heldBytes() + returnedBytes + replayBytes + (query == null ? 0 : query.sql.length());
+    }
+
+    @Nullable
+    Message next() {
+        if (!returned.isEmpty()) {
+            returnedBytes -= weight(returned.getFirst());
+            return returned.removeFirst();
+        }
+        if (query != null) {
+            return query.nextPiece();
+        }
+        Message message = nextFromClient();
+        if (message == null || message.type() != Frontend.QUERY) {
+            return message;
+        }
+        query = new Query(message);
+        return query.nextPiece();
+    }
+
+    /** Past the rest of a simple query, as the data of its COPY comes. */
+    @Nullable
+    Message nextFromClient() {
+        Part part = reader.next();
+        if (part == null) {
+            return null;
+        }
+        if (TYPES.indexOf(part.type()) < 0) {
+            throw WireException.malformed("invalid frontend message type " + (int) part.type());
+        }
+        ByteBuf bytes = part.bytes();
+        boolean isOwnBuffer =
+                part.isLast() && bytes.readableBytes() > MessageReader.SMALL_BYTES && bytes.unwrap() == null;
+        return new Message(part.type(), isOwnBuffer ? bytes.array() : ByteBufUtil.getBytes(bytes), part.isLast(), null);
+    }
+
+    /** From now on {@link #nextPart} gives the rest of this message, if it has more. */
+    void accept(Message message) {
+        midMessage = !message.isWhole();
+        if (replay != null && fitsReplay(message)) {
+            replay.add(message);
+            replayBytes += weight(message);
+        } else {
+            endReplay();
+        }
+    }
+
+    boolean isMidMessage() {
+        return midMessage;
+    }
+
+    @Nullable
+    Part nextPart() {
+        Part part = reader.next();
+        midMessage = part == null || !part.isLast();
+        return part;
+    }
+
+    /** Whether a piece of the same simple query comes next. */
+    boolean hasMorePieces() {
+        return returned.isEmpty()
+                ? query != null && query.upcoming != null
+                : returned.getFirst().piece() != null;
+    }
+
+    /** A function call is a request by itself. One that comes again has its end behind it already. */
+    void endQueryNext() {
+        if (returned.isEmpty() || !returned.getFirst().endsQuery()) {
+            giveBack(Message.END_OF_QUERY);
+        }
+    }
+
+    void giveBack(Message message) {
+        returned.addFirst(message);
+        returnedBytes += weight(message);
+    }
+
+    void beginReplay() {
+        replay = new ArrayList<>(4);
+        replayBytes = 0;
+    }
+
+    boolean hasReplay() {
+        return replay != null;
+    }
+
+    /** The first always does, if it is whole, since it is held anyway. */
+    boolean fitsReplay(Message message) {
+        return message.isWhole()
+                && (replayBytes == 0 || replayBytes + weight(message) <= REPLAY_BYTES || isSync(message));
+    }
+
+    private static boolean isSync(Message message) {
+        return message.type() == Frontend.SYNC;
+    }
+
+    /** What has been accepted since {@link #beginReplay} comes again. */
+    void rewind() {
+        if (replay != null) {
+            replay.reversed().forEach(this::giveBack);
+        }
+        endReplay();
+    }
+
+    void endReplay() {
+        replay = null;
+        replayBytes = 0;
+    }
+
+    private static long weight(Message message) {
+        return (long) BYTES_PER_MESSAGE + message.bytes().length;
+    }
+
+    void release() {
+        reader.release();
+    }
+
+    private final class Query {
+        private final Message whole;
+        private final AsciiString sql;
+        private final StatementCutter cutter;
+        private StatementCutter.@Nullable Piece upcoming;
+        private int start;
+
+        Query(Message whole) {
+            this.whole = whole;
+            this.sql = whole.textAt(whole.body());
+            this.cutter = cutters.apply(sql);
+            StatementCutter.Piece first = cutter.next();
+            this.upcoming =
+                    first != null ? first : new StatementCutter.Piece(Statement.of(Statement.Kind.BARE), sql.length());
+        }
+
+        Message nextPiece() {
+            StatementCutter.Piece piece = upcoming;
+            if (piece == null) {
+                query = null;
+                return Message.END_OF_QUERY;
+            }
+            upcoming = cutter.next();
+            byte[] bytes = whole.bytes();
+            if (start > 0 || upcoming != null) {
+                ByteBuf cut = Unpooled.buffer(piece.end() - start + Long.BYTES);
+                Frontend.query(cut, sql.subSequence(start, piece.end(), false));
+                bytes = ByteBufUtil.getBytes(cut);
+            }
+            start = piece.end();
+            return new Message(Frontend.QUERY, bytes, true, piece.statement());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.pgwire.WireException;
+import java.util.concurrent.CompletionException;
+
+/** What the port itself tells a client. Where it stands in for a server, it uses the server's words. */
+final class PortErrors {
+    /** The SQLSTATE of a store that is not the authority. */
+    static final String NOT_AUTHORITY = "SB421";
+
+    static final Diagnostic IN_FAILED_BLOCK = Diagnostic.error(
+            SqlState.IN_FAILED_SQL_TRANSACTION,
+            "current transaction is aborted, commands ignored until end of transaction block");
+    static final Diagnostic ALREADY_IN_BLOCK =
+            Diagnostic.warning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+    static final Diagnostic IN_NO_BLOCK =
+            Diagnostic.warning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    static final Diagnostic CANCELED =
+            Diagnostic.error(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+
+    static final Diagnostic UNSUPPORTED_ENDING = of(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the port takes a plain COMMIT or ROLLBACK, and neither AND CHAIN nor a two-phase commit");
+    static final Diagnostic STORE_LOST =
+            of(SqlState.CONNECTION_FAILURE, "the connection to the store was lost; the transaction had no effect");
+    static final Diagnostic NOT_VOUCHED = of(
+            SqlState.SERIALIZATION_FAILURE,
+            "the store has lost the authority; the transaction had no effect, so try it again");
+    static final Diagnostic STOPPING = of(SqlState.ADMIN_SHUTDOWN, "this router is stopping; connect to another");
+
+    private PortErrors() {}
+
+    static Diagnostic of(String sqlState, String message) {
+        return Diagnostic.error(sqlState, "switchback: " + message);
+    }
+
+    /** A failed call of the rest of the router. */
+    static Diagnostic of(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return of(
+                cause instanceof SqlRefusal refusal ? refusal.sqlState() : SqlState.CANNOT_CONNECT_NOW,
+                String.valueOf(cause.getMessage()).replaceFirst("^switchback: ", ""));
+    }
+
+    static Diagnostic unknownOutcome(String why) {
+        return of(
+                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the transaction may or may not have been applied: " + why.replaceFirst("^switchback: ", ""));
+    }
+
+    static Diagnostic cannotFollow(String anchor) {
+        return of(
+                SqlState.ADMIN_SHUTDOWN,
+                "the session had to change server, and held " + anchor + ", which cannot follow; connect again");
+    }
+
+    static WireException ending(String sqlState, String message) {
+        return new WireException(of(sqlState, message));
+    }
+}

@@ -1,0 +1,317 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.router.sql.StoreSearch.Found;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's server connection, and its change to another: the handoff, as one session lives it. */
+final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
+    // For the server that is being left, which may hang. One that the routes have given up most likely does.
+    private static final Duration LAST_READ_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration ABANDONED_PATIENCE = Duration.ofMillis(500);
+
+    interface Host extends Upstream.Listener {
+        /** The next statements go to a connection that has none of the earlier ones. */
+        void changedServer();
+
+        void close(Diagnostic why);
+    }
+
+    private record Waiter(Runnable found, Consumer<Diagnostic> notFound) {}
+
+    /** A connection that its server ended as it does when it shuts down, and also when someone terminates the session. */
+    private record Dismissal(Found from, Diagnostic lastWords) {}
+
+    private final Loop loop;
+    private final Database database;
+    private final StoreLogin login;
+    private final Carried carried;
+    private final TypeNumbers types;
+    private final Host host;
+    private final Spare spare;
+
+    private @Nullable Found present;
+    private @Nullable Entry entry;
+    private @Nullable Waiter waiter;
+    private @Nullable StoreSearch search;
+    /** The next one, while the session's state is taken there. */
+    private @Nullable Found arriving;
+
+    private @Nullable Dismissal dismissal;
+    private @Nullable Future<?> lastRead;
+    private boolean hasReadLast;
+    private boolean isRestoring;
+    private boolean doubted;
+    private volatile @Nullable String backend;
+
+    ServerSeat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
+        this.loop = loop;
+        this.database = database;
+        this.login = login;
+        this.carried = carried;
+        this.types = types;
+        this.host = host;
+        this.spare = new Spare(loop);
+    }
+
+    @Nullable
+    Upstream server() {
+        return present == null ? null : present.server();
+    }
+
+    /** Names the server's session that it has last entered. Any thread may ask. */
+    Optional<String> backend() {
+        return Optional.ofNullable(backend);
+    }
+
+    /** Null until the store has been entered. */
+    @Nullable
+    Entry entry() {
+        return entry;
+    }
+
+    /** @param doubt the store was entered and then found closed, so the other is worth trying first */
+    void forgetEntry(boolean doubt) {
+        entry = null;
+        doubted |= doubt;
+    }
+
+    boolean isSearching() {
+        return waiter != null;
+    }
+
+    /** Whether the routes lead somewhere else now. */
+    boolean isAstray() {
+        try {
+            return present != null
+                    && !database.destination().server().equals(present.store().server());
+        } catch (SqlRefusal leadsNowhere) {
+            return false;
+        }
+    }
+
+    boolean isAbandoned() {
+        return present != null && database.hasAbandoned(present.store()) && isAstray();
+    }
+
+    void find(boolean onlyLogsIn, Runnable then, Consumer<Diagnostic> otherwise) {
+        waiter = new Waiter(then, otherwise);
+        entry = null;
+        hasReadLast = false;
+        search(onlyLogsIn);
+    }
+
+    private void search(boolean onlyLogsIn) {
+        boolean doubt = doubted;
+        doubted = false;
+        search = new StoreSearch(loop, database, login, this, this, onlyLogsIn);
+        search.start(present, spare.held(), doubt);
+    }
+
+    /** Logs in to the store that a cutover is about to lead to. Tells why it could not, if it could not. */
+    void expect(Destination other, Consumer<Optional<Diagnostic>> then) {
+        spare.open(other, login, this, then);
+    }
+
+    boolean hasSpareAt(Destination other) {
+        Spare.Held held = spare.held();
+        return held != null && held.store().server().equals(other.server());
+    }
+
+    boolean hasSpare() {
+        return spare.held() != null;
+    }
+
+    void routesChanged() {
+        Spare.Held held = spare.held();
+        if (held != null && database.hasAbandoned(held.store())) {
+            spare.drop();
+        }
+        if (search != null) {
+            search.tryNext();
+        }
+    }
+
+    void cancelSearch() {
+        if (search != null) {
+            search.fail(PortErrors.CANCELED);
+        }
+    }
+
+    /** Reading the session's state beside the next login takes it out of the handoff's stall. */
+    @Override
+    public void mayLeave() {
+        Upstream server = server();
+        if (server == null || hasReadLast || lastRead != null) {
+            return;
+        }
+        Future<?> timer = loop.after(
+                isAbandoned() ? ABANDONED_PATIENCE : LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
+        lastRead = timer;
+        carried.readAll(server, () -> {
+            timer.cancel(false);
+            lastRead = null;
+            hasReadLast = true;
+            arrive();
+        });
+    }
+
+    @Override
+    public void found(Found found) {
+        search = null;
+        arriving = found;
+        spare.forget(found.server());
+        if (found.server() != server()) {
+            mayLeave();
+        }
+        arrive();
+    }
+
+    /** The last read has two steps, and nothing of the client's may come between them. */
+    private void arrive() {
+        Found next = arriving;
+        if (next == null || lastRead != null || isRestoring) {
+            return;
+        }
+        if (next.server() == server()) {
+            settleIn(next);
+            return;
+        }
+        if (present != null) {
+            leave(present, next.entry());
+        }
+        if (dismissal != null && isSameRun(dismissal.from(), next)) {
+            host.close(dismissal.lastWords());
+            return;
+        }
+        dismissal = null;
+        isRestoring = true;
+        carried.restore(next.server(), failure -> {
+            if (failure == null) {
+                host.changedServer();
+                settleIn(next);
+            } else {
+                host.close(failure);
+            }
+        });
+    }
+
+    private void leave(Found left, @Nullable Entry next) {
+        present = null;
+        if (next == null || next.mode() == Entry.Mode.ALONE || carried.anchorUnasked() != null) {
+            left.server().drop();
+        } else {
+            spare.retain(left.store(), left.server(), next.mode() == Entry.Mode.OLD);
+        }
+    }
+
+    private static boolean isSameRun(Found before, Found now) {
+        return before.store().server().equals(now.store().server())
+                && before.startedAt().equals(now.startedAt());
+    }
+
+    private void settleIn(Found found) {
+        arriving = null;
+        isRestoring = false;
+        present = found;
+        backend = found.entry() == null ? null : found.process() + " " + found.startedAt();
+        found.server().setServing(true);
+        entry = found.entry();
+        types.arrive(found.store());
+        Waiter waiting = waiter;
+        waiter = null;
+        if (waiting != null) {
+            waiting.found().run();
+        }
+    }
+
+    @Override
+    public void notFound(Diagnostic why) {
+        search = null;
+        Waiter waiting = waiter;
+        waiter = null;
+        if (waiting != null) {
+            waiting.notFound().accept(why);
+        }
+    }
+
+    @Override
+    public void replied(Part reply) {
+        host.replied(reply);
+    }
+
+    @Override
+    public void failed(Diagnostic error) {
+        host.failed(error);
+    }
+
+    @Override
+    public void lost(Upstream server, Upstream.Loss loss) {
+        if (search != null) {
+            search.lost(server);
+        }
+        spare.forget(server);
+        boolean wasNext = arriving != null && arriving.server() == server;
+        if (wasNext) {
+            arriving = null;
+            isRestoring = false;
+        }
+        if (present != null && present.server() == server) {
+            lostPresent(present, loss);
+        }
+        if (wasNext) {
+            search(false);
+        }
+    }
+
+    private void lostPresent(Found was, Upstream.Loss loss) {
+        present = null;
+        entry = null;
+        if (lastRead != null) {
+            lastRead.cancel(false);
+            lastRead = null;
+        }
+        Diagnostic said = loss.lastWords();
+        if (said != null && said.is(SqlState.ADMIN_SHUTDOWN)) {
+            dismissal = new Dismissal(was, said);
+        }
+        if (isSearching()) {
+            arrive();
+        } else {
+            host.lost(was.server(), loss);
+        }
+    }
+
+    /** Sends what has been written to any of its connections. */
+    void flush() {
+        if (present != null) {
+            present.server().flush();
+        }
+        if (arriving != null) {
+            arriving.server().flush();
+        }
+    }
+
+    void close() {
+        waiter = null;
+        if (search != null) {
+            search.stop();
+        }
+        if (lastRead != null) {
+            lastRead.cancel(false);
+        }
+        spare.close();
+        for (Found each : new Found[] {present, arriving}) {
+            if (each != null) {
+                each.server().drop();
+            }
+        }
+        present = arriving = null;
+    }
+}

@@ -1,0 +1,258 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.router.sql.Transaction.Stage;
+import dev.switchback.router.sql.Upstream.Slot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Commits or rolls back one transaction, and waits for all that must come before its client hears of that. */
+final class TransactionEnd {
+    static final String COMMIT = "COMMIT";
+    static final String ROLLBACK = "ROLLBACK";
+
+    private static final String WROTE = "SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
+
+    interface Host {
+        /** The tag is null if there was an error. */
+        void ended(@Nullable String tag);
+
+        /** An earlier error of the request had it skipped, so the transaction is still open. */
+        void skipped();
+
+        /** An error has come, which may say that the store must be entered again. */
+        void failed(Diagnostic error);
+
+        /** Says whether the transaction has been taken back, to run again where the authority now is. */
+        boolean startsOver(Diagnostic refusal);
+
+        void close(Diagnostic why);
+    }
+
+    private final Loop loop;
+    private final Transaction transaction;
+    private final Upstream server;
+    private final Replies replies;
+    private final Host host;
+    private final boolean inBlock;
+    private final boolean completesQuery;
+    private @Nullable Answer wrote;
+    private @Nullable Answer writer;
+
+    /**
+     * @param inBlock the client began the transaction itself
+     * @param completesQuery the last statement of a simple query is not complete unless this commits
+     */
+    TransactionEnd(
+            Loop loop, Transaction transaction, Replies replies, Host host, boolean inBlock, boolean completesQuery) {
+        this.loop = loop;
+        this.transaction = transaction;
+        this.server = transaction.server;
+        this.replies = replies;
+        this.host = host;
+        this.inBlock = inBlock;
+        this.completesQuery = completesQuery;
+    }
+
+    void commit() {
+        if (transaction.mode() == Entry.Mode.NEW) {
+            new Holder(loop, transaction, this).commit();
+            return;
+        }
+        boolean expectsNotes = transaction.mode() == Entry.Mode.OLD && transaction.mayHaveWritten;
+        if (!expectsNotes && transaction.notes.isEmpty()) {
+            // Nothing has to come between the statements and their commit, so it goes in the same packet.
+            sendCommit();
+            return;
+        }
+        afterStatements(() -> {
+            if (transaction.notes.isEmpty() || server.status() == Backend.FAILED) {
+                sendCommit();
+            } else {
+                loop.await(
+                        transaction.entry.mayCommit(List.copyOf(transaction.notes)),
+                        _ -> unlessGivenUp(this::sendCommit),
+                        failure -> unlessGivenUp(() -> refuse(PortErrors.of(failure))));
+            }
+        });
+    }
+
+    /** Once the server is quiet, unless one of the client's statements has failed. */
+    void afterStatements(Runnable then) {
+        server.whenQuiet(() -> {
+            if (replies.hasFailed()) {
+                host.skipped();
+            } else {
+                then.run();
+            }
+        });
+    }
+
+    private void unlessGivenUp(Runnable then) {
+        if (!transaction.isGivenUp()) {
+            then.run();
+        }
+    }
+
+    /** For a transaction that needs no word of the other store's first. */
+    void sendCommit() {
+        List<Answer> steps = new ArrayList<>(3);
+        if (transaction.mode() == Entry.Mode.OLD && transaction.notes.isEmpty() && transaction.hasRun) {
+            wrote = server.run(Slot.WROTE, WROTE);
+            steps.add(wrote);
+        }
+        String before = transaction.entry.beforeCommitSql(inBlock);
+        if (before != null) {
+            writer = server.run(Slot.BEFORE_COMMIT, before);
+            steps.add(writer);
+        }
+        end(COMMIT, steps);
+    }
+
+    void rollBack() {
+        end(ROLLBACK, new ArrayList<>(1));
+    }
+
+    private void end(String verb, List<Answer> steps) {
+        transaction.stage = verb.equals(COMMIT) ? Stage.COMMITTING : Stage.OPEN;
+        Answer ended = withNotices(server.run(verb.equals(COMMIT) ? Slot.COMMIT : Slot.OTHER, verb));
+        steps.add(ended);
+        Answer unsettled = transaction.notes.isEmpty() || verb.equals(ROLLBACK) ? askIfUnsettled() : null;
+        server.whenQuiet(() -> {
+            if (server.status() != Backend.IDLE) {
+                transaction.stage = Stage.OPEN;
+                // A ROLLBACK that fails would only fail again.
+                steps.stream()
+                        .map(Answer::failure)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .ifPresentOrElse(verb.equals(COMMIT) ? this::refuse : host::close, host::skipped);
+                return;
+            }
+            Diagnostic failure = ended.failure();
+            if (failure != null) {
+                transaction.clearance.noteResult();
+                report(failure);
+            } else if (unsettled != null && unsettled.isFalse()) {
+                transaction.clearance.noteAllCleared();
+            }
+            if (transaction.standbysMayLackIt
+                    && writer != null
+                    && !writer.text().isEmpty()) {
+                // Everyone sees the commit already, and only this session has heard that a failover may lose it.
+                server.run(transaction.entry.doubtSql(Long.parseLong(writer.text())));
+            }
+            server.whenQuiet(() -> ended(ended.tag()));
+        });
+    }
+
+    private @Nullable Answer askIfUnsettled() {
+        return transaction.mode() == Entry.Mode.OLD && transaction.hasRun
+                ? server.run(Slot.UNSETTLED, transaction.entry.unsettledSql())
+                : null;
+    }
+
+    /** For the port's statements that fire the client's deferred triggers. */
+    Answer withNotices(Answer answer) {
+        return answer.onNotice(notice -> {
+            if (transaction.take(notice)) {
+                return;
+            }
+            if (completesQuery) {
+                replies.noticeBeforeCompletion(notice);
+            } else {
+                replies.notice(notice);
+            }
+        });
+    }
+
+    /** Rolls back instead of committing. The server is quiet. */
+    void refuse(Diagnostic why) {
+        // The COMMIT of a block that has failed is a ROLLBACK, and no error.
+        if (!why.is(SqlState.IN_FAILED_SQL_TRANSACTION)) {
+            transaction.clearance.noteResult();
+            report(why);
+        }
+        if (server.status() == Backend.IDLE) {
+            ended(null);
+        } else {
+            rollBack();
+        }
+    }
+
+    /** Rolls back, since the client may not see what it read. The server is quiet. */
+    void refuseUncleared(Diagnostic why) {
+        if (!host.startsOver(why)) {
+            withdraw(why);
+            rollBack();
+        }
+    }
+
+    private void withdraw(Diagnostic why) {
+        replies.withdrawResults();
+        transaction.clearance.noteWithdrawn();
+        report(why);
+    }
+
+    void report(Diagnostic error) {
+        if (completesQuery) {
+            replies.withdrawCompletion();
+        }
+        host.failed(error);
+    }
+
+    void closeUnknown(String why) {
+        host.close(PortErrors.unknownOutcome(why));
+    }
+
+    /** The server is done with the transaction. */
+    void ended(@Nullable String tag) {
+        boolean committed = COMMIT.equals(tag);
+        transaction.stage = Stage.ENDED;
+        transaction.clearance.requireAll();
+        if (committed && transaction.standbysMayLackIt) {
+            report(PortErrors.unknownOutcome("its wait for a synchronous standby was cancelled"));
+        }
+        if (!committed || transaction.notes.isEmpty()) {
+            awaitClearance(tag);
+            return;
+        }
+        loop.await(
+                transaction.entry.settle(List.copyOf(transaction.notes)),
+                _ -> {
+                    if (transaction.mode() == Entry.Mode.OLD) {
+                        transaction.clearance.noteAllCleared();
+                    }
+                    awaitClearance(tag);
+                },
+                failure -> {
+                    withdraw(PortErrors.unknownOutcome(PortErrors.of(failure).message()));
+                    finish(null);
+                });
+    }
+
+    private void awaitClearance(@Nullable String tag) {
+        transaction.clearance.await(() -> finish(tag), refusal -> {
+            if (COMMIT.equals(tag) && (wrote == null || !wrote.isFalse())) {
+                // It may have written tables that do not move, so it must not be tried again blindly.
+                withdraw(PortErrors.unknownOutcome(refusal.message()));
+                finish(null);
+            } else if (ROLLBACK.equals(tag) && !replies.holdsResult()) {
+                // Only counts of rows were left to clear, and nothing has come of those.
+                transaction.clearance.noteWithdrawn();
+                finish(tag);
+            } else {
+                withdraw(refusal);
+                finish(null);
+            }
+        });
+    }
+
+    private void finish(@Nullable String tag) {
+        unlessGivenUp(() -> host.ended(replies.hasFailed() ? null : tag));
+    }
+}

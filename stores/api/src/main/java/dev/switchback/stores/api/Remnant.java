@@ -1,8 +1,0 @@
-package dev.switchback.stores.api;
-
-/** What a finished move left on one shard of the other store. */
-public interface Remnant extends Sessions {
-
-    /** Does nothing if it is gone, or belongs to a later move. */
-    void remove(LockAttempt attempt);
-}

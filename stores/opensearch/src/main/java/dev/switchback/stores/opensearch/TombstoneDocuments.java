@@ -1,0 +1,75 @@
+package dev.switchback.stores.opensearch;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A deleted record keeps a document with one field of ours, because OpenSearch soon forgets a delete's version. */
+final class TombstoneDocuments {
+    static final String FIELD = "switchback_deleted";
+    static final String SOURCE = "{\"" + FIELD + "\":true}";
+
+    private TombstoneDocuments() {}
+
+    /** A document with these fields, which searches take for a tombstone. */
+    static String hiding(String source) {
+        return "{\"" + FIELD + "\":true," + source.substring(source.indexOf('{') + 1);
+    }
+
+    static ObjectNode query() {
+        ObjectNode query = Reply.JSON.createObjectNode();
+        query.putObject("term").put(FIELD, true);
+        return query;
+    }
+
+    /** Adds our field to an index's mappings. */
+    static ObjectNode mapped(ObjectNode mappings) {
+        mappings.withObjectProperty("properties")
+                .putObject(FIELD)
+                .put("type", "boolean")
+                .put("doc_values", false);
+        return mappings;
+    }
+
+    /** An alias's filter that also hides tombstones. The user's own may be a missing node. */
+    static JsonNode hiddenFrom(JsonNode filter) {
+        return around(usersPart(filter));
+    }
+
+    private static JsonNode around(JsonNode own) {
+        ObjectNode hiding = Reply.JSON.createObjectNode();
+        ObjectNode clauses = hiding.putObject("bool").set("must_not", query());
+        if (!own.isMissingNode()) {
+            clauses.set("filter", own);
+        }
+        return hiding;
+    }
+
+    /** Undoes {@link #hiddenFrom}. A filter with any further clause is the user's, all of it. */
+    static JsonNode usersPart(JsonNode filter) {
+        JsonNode inner = filter.path("bool").path("filter");
+        return !inner.isArray() && filter.equals(around(inner)) ? inner : filter;
+    }
+
+    /** Whether a live document has our field, and so would be hidden. */
+    static boolean areImitatedBy(String source) {
+        if (!source.contains(FIELD)) {
+            return false;
+        }
+        // As a tree, a document could take fifty times its size.
+        try (JsonParser parser = Reply.JSON.createParser(source)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                if (name.equals(FIELD)) {
+                    return true;
+                }
+                parser.nextToken();
+                parser.skipChildren();
+            }
+            return false;
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.LockHolder;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One dataset on one shard's server. */
+public record DatasetShard(Server server, Names names, Slicing slicing, int index) {
+    public DatasetShard {
+        server = server.of(names);
+    }
+
+    /** How strongly a step must lock the dataset's tables. */
+    public enum LockMode {
+        WRITERS("SHARE ROW EXCLUSIVE"),
+        EVERYONE("ACCESS EXCLUSIVE");
+
+        private final String sql;
+
+        LockMode(String sql) {
+            this.sql = sql;
+        }
+    }
+
+    /** The statements that lock these tables. */
+    public String lock(List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock("", tables, mode, attempt);
+    }
+
+    /** The same, with statements that take other locks just before. */
+    String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock(names.template().render("shard/locks#own_calls"), first, tables, mode, attempt);
+    }
+
+    /**
+     * For a step that goes on to alter these sequences. A transaction that draws an id before it writes would defeat it, and one whose
+     * INSERT draws it would if they came first, so that order alternates too.
+     */
+    public String lock(List<String> tables, List<String> sequences, LockMode mode, LockAttempt attempt) {
+        String block =
+                names.template().with("sequences", Sql.textArray(sequences)).render("shard/locks#sequences");
+        return lock(
+                sequences.isEmpty() || attempt.number() / 2 % 2 == 0 ? "" : "DO " + Sql.literal(block),
+                tables,
+                mode,
+                attempt);
+    }
+
+    /** For a step that may hold the fence, at which our own calls wait with their share of the structure lock. */
+    String lockOnlyTables(List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock("", "", tables, mode, attempt);
+    }
+
+    private String lock(String ownCalls, String first, List<String> tables, LockMode mode, LockAttempt attempt) {
+        SqlTemplate template = inOrder(tables, attempt).with("stopsReaders", mode == LockMode.EVERYONE);
+        return template.render("shard/locks#weakly") + "\n"
+                + template.with("waitMillis", attempt.patience().toMillis())
+                        .with("ownCalls", ownCalls)
+                        .with("checksOfWaiters", template.render("shard/locks#checks_of_waiters"))
+                        .with("wait", template.render("shard/locks#wait"))
+                        .with("mode", mode.sql)
+                        .with("holding", !first.isBlank())
+                        .with("first", Sql.literal(first))
+                        .render("shard/locks#strongly");
+    }
+
+    /**
+     * Locks the tables, and commits with statements that replace the dataset's functions. They must drop no table: its
+     * files go after the locks but before the reply, and calls would stand still for that too.
+     */
+    public void commitSwap(
+            Session session, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
+        commitSwap(session, tables, List.of(), mode, attempt, statements);
+    }
+
+    /** The same for statements that alter these sequences. */
+    public void commitSwap(
+            Session session,
+            List<String> tables,
+            List<String> sequences,
+            LockMode mode,
+            LockAttempt attempt,
+            String statements) {
+        // This may take seconds, for which no call must stand still.
+        session.execute(inOrder(tables, attempt).render("shard/locks#weakly"));
+        String last = lock(tables, sequences, mode, attempt) + statements;
+        server.codeSwapGate(names).during(() -> session.commit(last));
+    }
+
+    /** A transaction that holds a later table and wants an earlier one defeats us, so the order alternates. */
+    private SqlTemplate inOrder(List<String> tables, LockAttempt attempt) {
+        List<String> ordered = attempt.number() % 2 == 0 ? tables : tables.reversed();
+        return names.template().with("tables", String.join(", ", ordered)).with("names", Sql.textArray(ordered));
+    }
+
+    /** A way out must work even after someone has dropped one of the tables. */
+    public String lockExisting(Session session, List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lockExisting(session, "", tables, mode, attempt);
+    }
+
+    /** For a step that drops all that the dataset has here. The port's transactions take the gate before any table, and so must it. */
+    public String lockForRemoval(Session session, List<String> tables, LockAttempt attempt) {
+        String gate = "DO " + Sql.literal(names.template().render("codegen/gate#lock_for_drop"));
+        return lockExisting(session, gate, tables, LockMode.EVERYONE, attempt);
+    }
+
+    private String lockExisting(
+            Session session, String first, List<String> tables, LockMode mode, LockAttempt attempt) {
+        List<String> existing =
+                tables.stream().filter(table -> session.hasRelation(table)).toList();
+        return existing.isEmpty() ? "" : lock(first, existing, mode, attempt);
+    }
+
+    /** Runs a step, and names the transactions in its way if it gives up on a lock. */
+    public void step(List<String> tables, LockMode mode, Consumer<Session> work) {
+        try (Session session = server.background()) {
+            work.accept(session);
+        } catch (StoreException e) {
+            throw e.kind() == StoreException.Kind.CONTENDED ? e.heldUpBy(holders(tables, mode)) : e;
+        }
+    }
+
+    /** A step that does nothing if the shard has moved on, by {@link #beginFrom}. The work commits. */
+    public void stepFrom(Installed expected, List<String> tables, LockMode mode, Consumer<Session> work) {
+        step(tables, mode, session -> {
+            if (beginFrom(expected, session)) {
+                work.accept(session);
+            }
+        });
+    }
+
+    public List<LockHolder> holders(List<String> tables, LockMode mode) {
+        try (Session session = server.brief()) {
+            return session.records(
+                    names.template().render("catalog/catalog#holders"),
+                    LockHolder.class,
+                    tables.toArray(String[]::new),
+                    mode == LockMode.EVERYONE,
+                    mode == LockMode.EVERYONE);
+        }
+    }
+
+    public Optional<Installed> installed() {
+        try (Session session = server.brief()) {
+            return Installed.read(session, names);
+        }
+    }
+
+    /**
+     * Begins a transaction that has our state to itself, if nobody has changed that state since it was read. This is
+     * what makes a late or repeated step do nothing.
+     */
+    public boolean beginFrom(Installed expected, Session session) {
+        return beginFrom(expected, session, "READ COMMITTED");
+    }
+
+    boolean beginFrom(Installed expected, Session session, String isolation) {
+        session.begin("ISOLATION LEVEL " + isolation).execute("SELECT FROM " + names.state() + ".state FOR UPDATE");
+        return Installed.read(session, names).equals(Optional.of(expected));
+    }
+
+    /** The layouts as they are installed, for the next generation of functions. */
+    Blueprint blueprint(Session session, Installed installed, Layout layout, List<DropTarget> doomed) {
+        return Blueprint.single(
+                session,
+                Keys.installed(session, names, slicing),
+                installed.generation() + 1,
+                layout,
+                installed.fields(),
+                doomed);
+    }
+
+    /** The statement that keeps only each record's last entry, among those of an outbox that meet the condition. */
+    public String dedupe(String outbox, String ofReceiver) {
+        return names.template()
+                .with("outbox", outbox)
+                .with("ofReceiver", ofReceiver)
+                .with("keyNames", Keys.partList(slicing))
+                .render("codegen/upkeep#thin_outbox");
+    }
+}

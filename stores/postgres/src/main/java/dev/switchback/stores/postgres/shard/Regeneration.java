@@ -1,0 +1,250 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.codegen.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Carry;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.Spellings;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a server's functions again in the middle of a migration: for an amendment, because an earlier release made them, or
+ * because a name in them has changed.
+ *
+ * @param move present if the other layout is in another store
+ */
+public record Regeneration(
+        DatasetShard datasetShard,
+        Layout old,
+        Layout next,
+        @Nullable Move move,
+        @Nullable Amendment amendment) {
+
+    public void run(LockAttempt attempt) {
+        run(attempt, _ -> true);
+    }
+
+    /** {@code mayUpgrade} is asked first in a transaction that is to replace an earlier release's functions. */
+    public void run(LockAttempt attempt, Predicate<Session> mayUpgrade) {
+        Installed installed = datasetShard.installed().orElseThrow();
+        prepare(installed, attempt)
+                .ifPresent(stamp -> datasetShard.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+                    if (!stamp.isOfEarlierRelease() || mayUpgrade.test(session)) {
+                        swap(session, installed, stamp.lacks(amendment), attempt);
+                    }
+                }));
+    }
+
+    /** The part of {@link #run} that takes long, and that changes nothing for traffic. */
+    public void prepare(LockAttempt attempt) {
+        prepare(datasetShard.installed().orElseThrow(), attempt);
+    }
+
+    /** Gives the present functions' stamp, if they are to be replaced. */
+    private Optional<CodeVersion> prepare(Installed installed, LockAttempt attempt) {
+        CodeVersion stamp;
+        List<AddedColumn> missing;
+        boolean restarted;
+        try (Session session = datasetShard.server().brief()) {
+            stamp = CodeVersion.read(session, datasetShard.names());
+            if (!takesPart(session, installed)
+                    // In one database the next swap's own carrying would write over them.
+                    || (move == null && stamp.valuesOwed() && OwedValues.areDue(session, datasetShard.names()))
+                    || stamp.amendment() > CodeVersion.numberOf(amendment)
+                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease() || isRespelled(session))) {
+                return Optional.empty();
+            }
+            new Annexes(datasetShard, installed, move).create();
+            missing = missingColumns(session);
+            restarted = move == null
+                    ? !installed.admitted()
+                    : session.isTrue(datasetShard.names().template().render("move/move_disputes#in_doubt"));
+        }
+        Redefiner redefiner = Redefiner.of(datasetShard.names(), Alteration.of(amendment), isInOldStore())
+                .overruling(restarted);
+        if (stamp.lacks(amendment)) {
+            redefiner.giveObjects(datasetShard, installed);
+        }
+        if (!missing.isEmpty()) {
+            // By itself, because it locks readers out too. The present functions go on as if the columns were not
+            // there.
+            List<String> tables =
+                    missing.stream().map(AddedColumn::table).distinct().toList();
+            datasetShard.stepFrom(installed, tables, LockMode.EVERYONE, session -> {
+                session.commit(datasetShard.lock(tables, LockMode.EVERYONE, attempt)
+                        + Sql.lines(missing, AddedColumn::statement));
+            });
+        }
+        if (stamp.lacks(amendment)) {
+            // Each old shard had the amended rules when amend looked, so one that differs is on an earlier disk.
+            List<Redefinition> drops =
+                    move != null && move.isOld() ? Alteration.of(amendment).dropsOfRebuiltRules() : List.of();
+            redefiner.giveTheRest(datasetShard, installed, attempt, move != null, drops);
+            Carry carry;
+            try (Session session = datasetShard.server().background()) {
+                if (!datasetShard.beginFrom(installed, session)) {
+                    return Optional.empty();
+                }
+                carry = new Carry(blueprint(session, installed), changes(session, installed));
+            }
+            new AddedValues(datasetShard, installed, carry)
+                    .find(attempt, Alteration.of(amendment).droppedColumns());
+        }
+        return Optional.of(stamp);
+    }
+
+    private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
+        Annexes annexes = new Annexes(datasetShard, installed, move);
+        List<String> tables = Stream.concat(installed.tables().stream(), annexes.tables().stream())
+                .toList();
+        // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
+        session.execute("LOCK TABLE " + String.join(", ", tables) + " IN SHARE UPDATE EXCLUSIVE MODE");
+        String renames = "";
+        if (!amending
+                && session.isTrue(datasetShard.names().template().render("codegen/amend#shape_changed"))
+                && !isRespelled(session)) {
+            Unamended unamended = new Unamended(session, datasetShard.names(), old, next);
+            renames = unamended.takeBackRenames(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
+            Optional<AgreedTables> agreed = unamended.agreedTables();
+            if (agreed.isEmpty()) {
+                return;
+            }
+            agreed.get().set(session);
+        }
+        Blueprint blueprint = blueprint(session, installed);
+        Changes.Found changes = amending ? covered(changes(session, installed), blueprint) : null;
+        if (changes != null
+                && !new AddedValues(datasetShard, installed, new Carry(blueprint, changes)).areFound(session)) {
+            // The shard still looks outdated, so the next turn scans again.
+            return;
+        }
+        CodeSwap code = new CodeSwap(datasetShard.names());
+        code.prepare(session, blueprint);
+        Facts.inherit(session, code);
+        annexes.prepare(session, blueprint);
+        if (changes != null) {
+            Facts.agree(
+                    session,
+                    datasetShard.names(),
+                    changes.rules().stream().map(Alteration.Rule::key).toList());
+        }
+        String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        if (amending) {
+            new AttachedPartitions(blueprint).owe(session);
+        }
+        String owed = OwedValues.takeOver(session, blueprint, code);
+        // An old shard lacks one only on a disk from before it.
+        boolean mayLackRules =
+                !isInOldStore() || Alteration.of(amendment).carried().stream().anyMatch(rule -> !rule.isIn(session));
+        List<String> locked = Stream.concat(
+                        tables.stream(), Stream.of(datasetShard.names().state() + ".versions"))
+                .toList();
+        session.commit(datasetShard.lock(locked, annexes.sequences(), LockMode.WRITERS, attempt)
+                + annexes.statements(blueprint)
+                + code.activate(blueprint)
+                + carry
+                + owed
+                + CodeVersion.of(amendment, mayLackRules)
+                        .owingValues(!owed.isEmpty())
+                        .statements(datasetShard.names())
+                + (amending && move != null
+                        ? datasetShard.names().template().render("move/move_disputes#break_journal")
+                        : "")
+                + KeptAmendment.statement(move, datasetShard.names())
+                + code.dropOld()
+                + code.seal()
+                + renames);
+    }
+
+    private Changes.Found changes(Session session, Installed installed) {
+        return new Annexes(datasetShard, installed, move).others(new Changes(session, datasetShard.names()).found());
+    }
+
+    public Blueprint blueprint(Session session, Installed installed) {
+        return move != null
+                ? Blueprint.ofMove(
+                        session,
+                        move,
+                        Keys.installed(session, datasetShard.names(), datasetShard.slicing()),
+                        installed,
+                        old)
+                : datasetShard
+                        .blueprint(session, installed, old, List.of())
+                        .beside(session, next, Objects.requireNonNull(installed.expansion()), installed.attached());
+    }
+
+    public List<AddedColumn> missingColumns(Session session) {
+        return Alteration.of(amendment)
+                .columnsIn(isInOldStore())
+                .filter(each -> Table.require(session, each.table())
+                        .exactColumn(each.column().name())
+                        .isEmpty())
+                .toList();
+    }
+
+    private Changes.Found covered(Changes.Found changes, Blueprint blueprint) {
+        Alteration alteration = Alteration.of(amendment);
+        Stream<Boolean> known = changes.columns().stream()
+                .map(changed -> changed.was() == null
+                        && alteration
+                                .columnsIn(isInOldStore())
+                                .anyMatch(each -> each.table().equals(changed.relation())
+                                        && each.column().name().equals(changed.now())));
+        boolean sameRecord = move == null
+                || Sql.list(blueprint.old().fields(), Column::definition)
+                        .equals(Sql.list(alteration.record(), Column::definition));
+        if (!known.allMatch(Boolean::booleanValue) || !alteration.rules().containsAll(changes.rules()) || !sameRecord) {
+            throw ProblemException.refused(
+                    "schema_changed", "a table has been altered again since amend looked at it", "run amend again");
+        }
+        return changes;
+    }
+
+    /** Late orders may be about a migration that has ended. */
+    private boolean takesPart(Session session, Installed installed) {
+        return move == null
+                ? next.id().equals(installed.mirror())
+                : Moving.read(session, datasetShard.names())
+                        .filter(moving -> moving.structures()
+                                        .equals(move.design().structures())
+                                && (move.isOld()
+                                        ? moving.layout().value() <= next.id().value()
+                                        : moving.layout().equals(next.id())))
+                        .isPresent();
+    }
+
+    /** A move's other store would keep the earlier name, so there the change waits to be undone. */
+    private boolean isRespelled(Session session) {
+        return move == null && new Spellings(session, datasetShard.names()).callForRefit();
+    }
+
+    private boolean isInOldStore() {
+        return move == null || move.isOld();
+    }
+}

@@ -1,0 +1,241 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Replacement.Part;
+import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds what a {@link TableSwap} would lose or stumble on. {@code plan} refuses that, and contract's gate asks again. */
+public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
+    private static final String CODE = "not_carried";
+    private static final String ABOUT_REPLICATION =
+            "the subscriber misses every write while the table is out of replication, so either"
+                    + " use ALTER TABLE instead, or take it out now and have the subscriber copy it afresh after contract";
+
+    /** It must be in a transaction. */
+    public static TableSwapCheck of(Session session, List<Replacement> replacements, Expansion expansion) {
+        return new TableSwapCheck(TableSwap.read(session, replacements, expansion), expansion);
+    }
+
+    public void require() {
+        List<Blocker> blockers = blockers();
+        if (!blockers.isEmpty()) {
+            throw new ProblemException(Problem.refused(blockers));
+        }
+    }
+
+    /** It only reads the catalog. */
+    List<Blocker> blockers() {
+        List<Blocker> blockers = new ArrayList<>();
+        Object tables = Replacement.oldTables(tableSwap.replacements());
+        String[] going = Stream.concat(
+                        tableSwap.replacements().stream().map(Replacement::staged),
+                        expansion.dropped().stream()
+                                .filter(each -> each.column() == null)
+                                .map(DropTarget::table))
+                .toArray(String[]::new);
+        blockers.addAll(session()
+                .query(
+                        Replacement.SCOPE.render("shard/replace#uncarried"),
+                        row -> Blocker.of(
+                                CODE,
+                                row.getString(1) + " cannot be carried to the new table",
+                                row.getBoolean(2) ? ABOUT_REPLICATION : "drop it, and make it again after contract"),
+                        tables,
+                        going));
+        session()
+                .texts(Replacement.SCOPE.render("shard/replace#beyond_our_rights"), tables)
+                .forEach(fact -> blockers.add(Blocker.of(
+                        CODE,
+                        fact + ", so Switchback's role could not point it at the new table",
+                        "make that role a member of the owner's, and let both CREATE in the schema")));
+        for (Replacement each : tableSwap.replacements()) {
+            each.ask(session(), "clashes").forEach(fact -> blockers.add(Blocker.of(CODE, fact, "change it in create")));
+            if (isPartitioned(each.table())) {
+                blockers.add(Blocker.of(
+                        CODE,
+                        each.table() + " is partitioned, and what hangs on its partitions would be lost",
+                        "give the new table another name"));
+            }
+            compareParts(each, blockers);
+            new KeptCasts(session(), each)
+                    .find()
+                    .forEach(fact -> blockers.add(Blocker.of(
+                            CODE,
+                            fact + ", and would still do so with the new type",
+                            "drop it, and make it again from its own SQL after contract")));
+        }
+        Map<String, String> staged = Staging.stagedNames(tableSwap.replacements());
+        tableSwap.foreignKeys().stream()
+                .filter(key -> isPartitioned(staged.getOrDefault(key.table(), key.table())))
+                .forEach(key -> blockers.add(Blocker.of(
+                        CODE,
+                        "the foreign key " + key.name() + " of " + key.table()
+                                + " cannot be added to a partitioned table without a scan under a lock",
+                        staged.containsKey(key.table())
+                                ? "declare it in create, under that name"
+                                : "drop it, and make it again after contract")));
+        return blockers;
+    }
+
+    private void compareParts(Replacement replacement, List<Blocker> blockers) {
+        List<Part> made = Replacement.partsOf(session(), replacement.staged());
+        List<Part> present = Replacement.partsOf(session(), replacement.table());
+        replacement.parts().stream()
+                .filter(part -> namesake(part, present).isEmpty()
+                        && namesake(part, made).isPresent())
+                .forEach(part -> blockers.add(Blocker.of(
+                        CODE,
+                        replacement.table() + " has lost its " + part.label() + ", which contract would bring back",
+                        "run amend, or drop it from " + replacement.staged())));
+        for (Part part : present) {
+            Optional<Part> namesake = namesake(part, made);
+            if (namesake.isEmpty() && part.canBeAddedAtContract()) {
+                continue;
+            }
+            if (namesake.isEmpty()) {
+                blockers.add(Blocker.of(
+                        CODE,
+                        "the table that replaces " + replacement.table() + " lacks its " + part.label(),
+                        "give it to the new table, " + replacement.staged() + ", or drop it from the old one"));
+            } else if (!replacement.parts().contains(part) && !namesake.get().equals(part)) {
+                blockers.add(Blocker.of(
+                        CODE,
+                        "the " + part.label() + " of " + replacement.table() + " has changed since the migration began",
+                        "make the same change to " + replacement.staged()));
+            }
+        }
+    }
+
+    private static Optional<Part> namesake(Part part, List<Part> others) {
+        return others.stream().filter(each -> each.label().equals(part.label())).findFirst();
+    }
+
+    /** Makes what contract will make, on the new tables and on empty copies of the others, and takes it back. */
+    public void tryOut(String scratchSchema) {
+        Map<String, String> names = new HashMap<>(Staging.stagedNames(tableSwap.replacements()));
+        List<Attachment> attached = Replacement.attachments(session(), tableSwap.oldRelations());
+        session().execute("SAVEPOINT trial");
+        tableSwap.views().forEach(view -> standIn(view.name(), names, scratchSchema));
+        for (TableSwap.ForeignKey key : tableSwap.foreignKeys()) {
+            for (String table : List.of(key.table(), key.parent())) {
+                if (!names.containsKey(table)) {
+                    session()
+                            .execute("CREATE TABLE " + standIn(table, names, scratchSchema) + " (LIKE " + table
+                                    + " INCLUDING INDEXES)");
+                }
+            }
+        }
+        tableSwap.views().forEach(view -> attempt("view " + view.name(), view.sql(), names));
+        tableSwap
+                .foreignKeys()
+                .forEach(key -> attempt("foreign key " + key.name() + " on " + key.table(), key.add(), names));
+        for (Attachment each : attached) {
+            if (each.kind() == Attachment.Kind.TRIGGER || each.kind() == Attachment.Kind.POLICY) {
+                String drop =
+                        "DROP %s IF EXISTS %s ON %s;".formatted(each.kind(), Sql.identifier(each.name()), each.table());
+                attempt(each.label(), drop + each.sql(), names);
+            } else if (tableSwap.adds(each)) {
+                attempt(each.label(), each.sql(), names);
+            }
+        }
+        session().execute("ROLLBACK TO trial; RELEASE trial");
+    }
+
+    /** Each has a schema to itself, because a view's text names its tables' columns without their schemas. */
+    private String standIn(String relation, Map<String, String> names, String scratchSchema) {
+        String schema = scratchSchema + "_" + names.size();
+        session().execute("CREATE SCHEMA " + schema);
+        String name = ScratchTables.nameOf(Table.require(session(), relation), schema);
+        names.put(relation, name);
+        return name;
+    }
+
+    private void attempt(String label, String sql, Map<String, String> names) {
+        try {
+            session().execute(SqlText.renamed(sql, names));
+        } catch (StoreException e) {
+            throw e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED
+                    ? ProblemException.refused(
+                            CODE,
+                            "the " + label + " does not fit the new table: " + e.getMessage(),
+                            "change one of them, or drop it and make it again after contract")
+                    : e;
+        }
+    }
+
+    /** What the application will notice at contract. */
+    public Remarks remarks() {
+        Remarks remarks = new Remarks();
+        for (Replacement each : tableSwap.replacements()) {
+            remarks.note("Plain SQL uses the old " + each.table() + " until contract. Then the new one, "
+                    + each.staged() + ", takes its name, owner, grants, sequences, triggers, policies and comments.");
+            List<String> retyped = each.ask(session(), "retyped");
+            if (!retyped.isEmpty()) {
+                remarks.warn(
+                        "result_type",
+                        "contract changes " + each.table() + "." + String.join(", ", retyped)
+                                + ". As after ALTER TABLE, a statement that was prepared on the server and returns such a column then fails with 0A000",
+                        "have the application prepare again: pgjdbc does so by itself with autosave=conservative");
+            }
+            session()
+                    .texts(
+                            Replacement.SCOPE.render("shard/replace#narrower_referrers"),
+                            each.table(),
+                            each.staged(),
+                            Replacement.oldTables(tableSwap.replacements()))
+                    .forEach(column -> remarks.warn(
+                            "narrow_reference",
+                            column + ", and refers to a column of " + each.table() + " whose type changes",
+                            "change its type too"));
+            List<Part> made = Replacement.partsOf(session(), each.staged());
+            each.parts().stream()
+                    .filter(Part::arbiter)
+                    .forEach(
+                            part -> namesake(part, made)
+                                    .filter(other -> !other.equals(part))
+                                    .ifPresent(
+                                            other -> remarks.warn(
+                                                    "unique_rule",
+                                                    "the " + part.label() + " changes from " + part.definition()
+                                                            + " to " + other.definition(),
+                                                    "check that no ON CONFLICT names the old columns, and that nothing needs the old rule")));
+        }
+        if (!tableSwap.views().isEmpty()) {
+            remarks.note(
+                    "Contract makes these views again: " + Sql.list(tableSwap.views(), TableSwap.View::name) + ".");
+        }
+        if (!tableSwap.foreignKeys().isEmpty()) {
+            remarks.note(
+                    "Contract adds these foreign keys again as NOT VALID, and validates them with no lock on writers: "
+                            + Sql.list(tableSwap.foreignKeys(), key -> key.name() + " on " + key.table()) + ".");
+        }
+        return remarks;
+    }
+
+    private boolean isPartitioned(String table) {
+        return session().isTrue("SELECT relkind = 'p' FROM pg_class WHERE oid = ?::regclass", table);
+    }
+
+    private Session session() {
+        return tableSwap.session();
+    }
+}
