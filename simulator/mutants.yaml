@@ -7,7 +7,7 @@
 # Fences and versions
 - name: write-fence
   rule: A routed write needs the fence at its epoch
-  file: postgres/codegen/routed.sql
+  file: postgres/codegen/serve/routed.sql
   text: '${writersEpoch} IS DISTINCT FROM ${fence}'
   replacement: '${fence} IS NULL'
   model:
@@ -16,7 +16,7 @@
     replacement: 'return operation.kind() != Operation.Kind.GET ? server.servingEpoch(Items.id(operation.key())) == null : !operation.epoch().equals('
 - name: read-fence
   rule: So does a routed read
-  file: postgres/codegen/routed.sql
+  file: postgres/codegen/serve/routed.sql
   text: '${readersEpoch} IS DISTINCT FROM ${fence}'
   replacement: 'false'
   model:
@@ -37,7 +37,7 @@
   model: {file: MemoryFences.java, text: 'if (behind && ', replacement: 'if ('}
 - name: split-copy
   rule: The copy within a database is guarded
-  file: postgres/codegen/backfill.sql
+  file: postgres/codegen/mirror/backfill.sql
   text: 'IF cardinality(_claimed) < cardinality(_keys) THEN'
   replacement: '_claimed := _keys; IF false THEN'
   test: lab CopyRaceIT#version7NeverLandsAfterARoutedWrite
@@ -87,7 +87,7 @@
     replacement: 'private boolean recordRun(Epoch epoch, String named) { String boot = String.valueOf(side.disk().boot);'
 - name: verify-copied
   rule: Verification never goes ahead of the copy
-  file: postgres/codegen/pass.sql
+  file: postgres/codegen/record/pass.sql
   text: "(copied OR '${progress}' = 'copied')"
   replacement: 'true'
   model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
@@ -112,7 +112,7 @@
   sequences: true
 - name: unfenced-settled
   rule: What plain SQL wrote on a disk from before the move gets a later version
-  file: postgres/codegen/unfenced.sql
+  file: postgres/codegen/capture/unfenced.sql
   text: 'PERFORM ${code}.bump(_kept, 1);'
   replacement: ''
   test: stores/postgres UnfencedWritesTest#writesThatMeetNoLaterOneReachTheNewStore

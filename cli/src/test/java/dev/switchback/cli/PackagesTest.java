@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PackagesTest {
     @ParameterizedTest
     @CsvSource({
-        "dev.switchback.stores.postgres, sql jdbc catalog model codegen shard move index plan",
+        "dev.switchback.stores.postgres, sql jdbc catalog model codegen.blueprint codegen.record codegen.mirror"
+                + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move index plan",
         "dev.switchback.agent, throttle pass worker traffic move index"
     })
     void aPackageUsesOnlyThoseBeforeIt(String root, String names) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.sql.Names;

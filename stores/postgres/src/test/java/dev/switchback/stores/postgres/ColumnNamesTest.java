@@ -37,8 +37,8 @@ class ColumnNamesTest {
         StringBuilder sql = new StringBuilder();
         for (String folder : List.of("codegen", "move", "shard")) {
             try (Stream<Path> files =
-                    Files.list(Path.of("src/main/resources/dev/switchback/stores/postgres", folder))) {
-                for (Path file : files.toList()) {
+                    Files.walk(Path.of("src/main/resources/dev/switchback/stores/postgres", folder))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
                     sql.append(Files.readString(file));
                 }
             }

@@ -8,7 +8,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.sql.SQLException;
 import java.util.List;

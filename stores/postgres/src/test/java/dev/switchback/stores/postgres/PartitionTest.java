@@ -7,7 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.shard.DatasetShard;

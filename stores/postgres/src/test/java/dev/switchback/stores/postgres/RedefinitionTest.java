@@ -7,7 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;

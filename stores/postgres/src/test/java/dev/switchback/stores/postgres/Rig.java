@@ -30,7 +30,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
-import dev.switchback.stores.postgres.codegen.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.shard.DatasetShard;

@@ -148,7 +148,7 @@ public final class DeferredDrops {
 
     /** All that a dataset has on a shard. */
     public static String dropSchemasOf(Names names) {
-        return "\n" + names.template().render("codegen/gate#gather")
+        return "\n" + names.template().render("codegen/capture/gate#gather")
                 + dropSchemas(
                         names.gate(),
                         names.code(),

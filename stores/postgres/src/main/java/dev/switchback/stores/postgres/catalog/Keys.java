@@ -99,7 +99,7 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
      * do. Generated functions keep the search path that they were made under.
      */
     public static void useOwnOperators(Session session, Names names, List<String> tables) {
-        session.texts(new SqlTemplate().render("codegen/keys#put_operators_on_path"), (Object)
+        session.texts(new SqlTemplate().render("codegen/record/keys#put_operators_on_path"), (Object)
                 Stream.concat(tables.stream(), Stream.of(names.state() + ".versions"))
                         .toArray(String[]::new));
     }
@@ -121,7 +121,7 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
                                 : new SqlTemplate()
                                         .with("keyNames", partList(slicing))
                                         .with("keyOfExcluded", Sql.columns("excluded.", parts()))
-                                        .render("codegen/keys#keep_spelling"))
+                                        .render("codegen/record/keys#keep_spelling"))
                 .with("keyWidth", width)
                 .with("keyNames", partList(slicing))
                 .with("keyOfK", Sql.columns("k.", parts()))
@@ -153,7 +153,7 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
                 .with("after", Sql.columns("_after.", parts()))
                 .with("upto", Sql.columns("_upto.", parts()))
                 .with("tail", tail)
-                .render("codegen/layout#between");
+                .render("codegen/record/layout#between");
     }
 
     /** A query for the key in that range that {@code _skip} others precede. */

@@ -161,7 +161,7 @@ public record LayoutResolver(
                 .with("columns", Sql.columns("c.", shown))
                 .with("order", Sql.columns("c.", MappedTable.ownKey(child.table())))
                 .with("matches", "(" + Sql.columns("c.", child.key()) + ") = (" + Sql.columns("r.", keyFields) + ")")
-                .render("codegen/layout#array_of_rows");
+                .render("codegen/record/layout#array_of_rows");
     }
 
     private MappedTable map(Found found, List<Column> record) {
@@ -203,7 +203,7 @@ public record LayoutResolver(
                 .with("field", Sql.identifier(child.table().shortName()))
                 .with("definition", Sql.list(writable, column -> column.quoted() + " " + column.type()))
                 .with("columns", Sql.list(writable, column -> valueInElement(child, column) + " AS " + column.quoted()))
-                .render("codegen/layout#rows_of_array");
+                .render("codegen/record/layout#rows_of_array");
     }
 
     private String valueInElement(Found child, Column column) {

@@ -2,6 +2,11 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
+import dev.switchback.stores.postgres.codegen.capture.UnnotedWrites;
+import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -11,7 +16,7 @@ public record CodeSwap(Names names) {
 
     /** The old functions stay, under another name, until the triggers have moved off them. */
     public void prepare(Session session, Blueprint blueprint) {
-        session.execute("ALTER SCHEMA " + names.code() + " RENAME TO " + oldCode());
+        session.execute("ALTER SCHEMA " + names.code() + " RENAME TO " + names.oldCode());
         new Generator(blueprint).createFunctions(session);
     }
 
@@ -23,7 +28,7 @@ public record CodeSwap(Names names) {
                         .with("tables", Sql.textArray(blueprint.tableNames()))
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard/shard#describe_code")
-                + "\n" + names.template().render("codegen/record_form#point_indexes_at_shown")
+                + "\n" + names.template().render("codegen/blueprint/record_form#point_indexes_at_shown")
                 + "\n" + UnnotedWrites.suspect(blueprint.template())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
                 + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
@@ -32,15 +37,11 @@ public record CodeSwap(Names names) {
     }
 
     public String dropOld() {
-        return DeferredDrops.dropSchemaUnlessRead(oldCode());
+        return DeferredDrops.dropSchemaUnlessRead(names.oldCode());
     }
 
     /** Records the columns and triggers that the functions were made for. */
     public String seal() {
         return "\n" + names.template().render("shard/shard#seal_code");
-    }
-
-    public String oldCode() {
-        return Sql.identifier("switchbackold_" + names.dataset());
     }
 }

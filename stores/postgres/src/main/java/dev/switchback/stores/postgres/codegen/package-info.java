@@ -1,5 +1,5 @@
 /**
- * Generates a dataset's functions and triggers from a {@link Blueprint}. A caller holds the locks while it swaps them
+ * Generates a dataset's functions and triggers from a blueprint. A caller holds the locks while it swaps them
  * in.
  */
 @NullMarked

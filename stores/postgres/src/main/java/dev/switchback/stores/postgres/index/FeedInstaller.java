@@ -14,9 +14,9 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.HiddenDependencies;
-import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
+import dev.switchback.stores.postgres.codegen.drift.HiddenDependencies;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -202,8 +202,8 @@ public record FeedInstaller(DatasetShard datasetShard) {
                         keys.of("(_w._record).", datasetShard.slicing().keyColumns()));
         SqlTemplate template = keys.haveOneSpelling()
                 ? named.with("keysGiven", named.fill("${code}.keys_of(_parts)")).with("isItsId", true)
-                : named.with("keysGiven", named.render("codegen/keys#with_other_spellings"))
-                        .with("isItsId", named.render("codegen/keys#is_its_id"));
+                : named.with("keysGiven", named.render("codegen/record/keys#with_other_spellings"))
+                        .with("isItsId", named.render("codegen/record/keys#is_its_id"));
         session.execute(template.with("pinned", Blueprint.pinnedFor(plan.document()))
                 .with(
                         "document",

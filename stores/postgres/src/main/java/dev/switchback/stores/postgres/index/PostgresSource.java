@@ -10,7 +10,7 @@ import dev.switchback.stores.api.Source;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.codegen.drift.HiddenDependencies;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;

@@ -45,9 +45,10 @@ public final class Errors {
 
     /** Adds what a PL/pgSQL handler needs to tell whose an error is, and to give its reason with no value in it. */
     public static SqlTemplate addTo(SqlTemplate template) {
-        SqlTemplate whose = template.with("inUsersFunction", template.render("codegen/layout#in_users_function"));
-        SqlTemplate raised = whose.with("raisedByUser", whose.render("codegen/layout#raised_by_user"));
-        return raised.with("reasonOfError", raised.render("codegen/layout#reason_of_error"));
+        SqlTemplate whose =
+                template.with("inUsersFunction", template.render("codegen/record/layout#in_users_function"));
+        SqlTemplate raised = whose.with("raisedByUser", whose.render("codegen/record/layout#raised_by_user"));
+        return raised.with("reasonOfError", raised.render("codegen/record/layout#reason_of_error"));
     }
 
     /**

@@ -34,7 +34,7 @@ public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step
         public static Optional<Described> of(Session session, Rule rule) {
             return session
                     .records(
-                            new SqlTemplate().render("codegen/amend#describe_rule"),
+                            new SqlTemplate().render("codegen/drift/amend#describe_rule"),
                             Described.class,
                             rule.relation(),
                             rule.kind(),

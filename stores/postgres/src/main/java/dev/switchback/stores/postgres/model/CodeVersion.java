@@ -41,7 +41,7 @@ public record CodeVersion(int format, int amendment, boolean rulesOwed, boolean 
     }
 
     public static String query(Names names) {
-        return template(names).render("codegen/amend#stamp");
+        return template(names).render("codegen/drift/amend#stamp");
     }
 
     public static CodeVersion parse(@Nullable String comment, Names names) {
@@ -112,7 +112,7 @@ public record CodeVersion(int format, int amendment, boolean rulesOwed, boolean 
                 .with("owesFunction", settled.owesFunction(names))
                 .with("owing", Sql.literal(Json.text(this)))
                 .with("settled", Sql.literal(Json.text(settled)))
-                .render("codegen/amend#settle_stamp");
+                .render("codegen/drift/amend#settle_stamp");
     }
 
     /** A constant, so that asking costs nothing. */
@@ -127,7 +127,7 @@ public record CodeVersion(int format, int amendment, boolean rulesOwed, boolean 
     /** The statements that put it on the current functions. */
     public String statements(Names names) {
         return "\nCOMMENT ON SCHEMA " + names.code() + " IS " + Sql.literal(Json.text(this)) + ";\n"
-                + names.template().with("number", amendment).render("codegen/amend#amendment") + "\n"
+                + names.template().with("number", amendment).render("codegen/drift/amend#amendment") + "\n"
                 + owesFunction(names)
                 + "\n";
     }

@@ -160,7 +160,7 @@ public record Expansion(
                         "unsupported_table",
                         "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
                         "make it INITIALLY IMMEDIATE"));
-        session.texts(new SqlTemplate().render("codegen/partitions#own_rules"), table.name())
+        session.texts(new SqlTemplate().render("codegen/capture/partitions#own_rules"), table.name())
                 .forEach(rule -> refusals.add(
                         "unsupported_table",
                         "the constraint " + rule + " is a foreign key or is checked at commit",

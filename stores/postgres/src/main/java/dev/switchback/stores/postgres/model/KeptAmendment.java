@@ -28,7 +28,7 @@ public record KeptAmendment(Amendment amendment, Layout layout) {
 
     /** The one that the controllers have lost, if it left the records and their mapping as the controllers know them. */
     public static Optional<Amendment> toTakeBack(Session session, Names names, Layout next, @Nullable Amendment known) {
-        return session.texts(names.template().render("codegen/amend#kept"), holder(names)).stream()
+        return session.texts(names.template().render("codegen/drift/amend#kept"), holder(names)).stream()
                 .map(text -> Json.read(text, KeptAmendment.class))
                 .filter(kept -> kept.layout().withId(next.id()).equals(next))
                 .map(KeptAmendment::amendment)

@@ -4,7 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;

@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Parcel;
-import dev.switchback.stores.postgres.codegen.CommitCode;
+import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;

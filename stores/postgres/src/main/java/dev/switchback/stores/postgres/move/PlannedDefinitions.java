@@ -1,8 +1,8 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.stores.postgres.codegen.Changes;
-import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.model.TriggerGuard;

@@ -5,7 +5,7 @@ import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;

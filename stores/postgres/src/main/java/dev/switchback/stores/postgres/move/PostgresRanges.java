@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.postgres.codegen.PassCode;
+import dev.switchback.stores.postgres.codegen.record.PassCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;

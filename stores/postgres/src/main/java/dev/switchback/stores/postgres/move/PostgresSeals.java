@@ -5,7 +5,7 @@ import dev.switchback.protocol.data.Seal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.CommitCode;
+import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;

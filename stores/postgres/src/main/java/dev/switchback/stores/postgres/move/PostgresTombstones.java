@@ -5,7 +5,7 @@ import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Tombstones;
-import dev.switchback.stores.postgres.codegen.MoveCode;
+import dev.switchback.stores.postgres.codegen.blueprint.MoveValues;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
@@ -28,7 +28,7 @@ record PostgresTombstones(LinkCalls calls) implements Tombstones {
             return Horizon.NONE;
         }
         return calls.call(
-                        MoveCode.withFloor(names.template(), names).render("move/move_tombstones#horizon"),
+                        MoveValues.withFloor(names.template(), names).render("move/move_tombstones#horizon"),
                         row -> new Horizon(
                                 row.getLong(1),
                                 Objects.requireNonNull(Parcels.texts(row, 2)).stream()

@@ -6,7 +6,7 @@ import dev.switchback.protocol.data.Sealed;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.CommitCode;
+import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;

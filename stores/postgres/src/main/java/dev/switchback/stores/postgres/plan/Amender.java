@@ -16,11 +16,11 @@ import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.Carry;
-import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
-import dev.switchback.stores.postgres.codegen.Lags;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.drift.Carry;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.mirror.Lags;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
@@ -171,7 +171,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 session,
                 carry.withSampledKeys(Rehearsal.SAMPLE)
                         .with("sample", Rehearsal.SAMPLE)
-                        .render("codegen/amend#unequal_records"),
+                        .render("codegen/drift/amend#unequal_records"),
                 "would differ between the layouts");
         return blueprint;
     }
@@ -215,12 +215,12 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         requireNone(
                 session,
                 names().template()
-                        .with("before", code.oldCode() + ".migration_in_progress_" + side)
+                        .with("before", code.names().oldCode() + ".migration_in_progress_" + side)
                         .with("after", blueprint.pins().records(amended))
                         .with("key", Sql.columns("o.", key))
                         .with("newKey", Sql.columns("n.", key))
                         .with("sample", Rehearsal.SAMPLE)
-                        .render("codegen/amend#altered_records"),
+                        .render("codegen/drift/amend#altered_records"),
                 "would be read differently from now on");
     }
 
@@ -259,7 +259,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 .with("table", root.name())
                 .with("key", Sql.columns("t.", root.recordKey(spec)))
                 .with("keyFields", Sql.columns("r.", request.slicing().keyColumns()))
-                .render("codegen/amend#with_columns");
+                .render("codegen/drift/amend#with_columns");
         return new Layout(
                 next.id(), next.name(), next.store(), next.tables(), widened, next.normalize(), next.firstEpoch());
     }

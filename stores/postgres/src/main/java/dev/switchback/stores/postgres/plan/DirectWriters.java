@@ -51,7 +51,7 @@ public record DirectWriters(Inspector inspector, StoreSpec store, Names names) {
             // A draft's dataset has yet to be adopted.
             return List.of();
         }
-        SqlTemplate template = names.template().with("name", new SqlTemplate().render("codegen/reach#name"));
+        SqlTemplate template = names.template().with("name", new SqlTemplate().render("codegen/drift/reach#name"));
         if (!session.isTrue(template.fill("SELECT to_regclass(${stateName} || '.direct_writers') IS NOT NULL"))) {
             throw ProblemException.refused(
                     "not_upgraded",

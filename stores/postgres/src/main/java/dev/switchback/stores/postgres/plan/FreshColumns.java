@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
-import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import java.time.Duration;

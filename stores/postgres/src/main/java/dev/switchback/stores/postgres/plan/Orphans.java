@@ -12,7 +12,7 @@ import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Keyless;
+import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.shard.MisfitList;

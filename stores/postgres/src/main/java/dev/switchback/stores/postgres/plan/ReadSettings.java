@@ -1,6 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;

@@ -4,7 +4,7 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
-import dev.switchback.stores.postgres.codegen.Changes.Redefined;
+import dev.switchback.stores.postgres.codegen.drift.Changes.Redefined;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
 import dev.switchback.stores.postgres.model.CodeVersion;

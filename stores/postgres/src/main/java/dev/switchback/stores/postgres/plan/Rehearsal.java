@@ -17,12 +17,12 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.Generator;
-import dev.switchback.stores.postgres.codegen.HiddenDependencies;
-import dev.switchback.stores.postgres.codegen.Lags;
-import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.LayoutText;
+import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
+import dev.switchback.stores.postgres.codegen.drift.HiddenDependencies;
+import dev.switchback.stores.postgres.codegen.mirror.Lags;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Conversions;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -149,7 +149,7 @@ public record Rehearsal(
         try {
             new Generator(blueprint).createFunctions(session);
             new HiddenDependencies(session, blueprint.keys().names())
-                    .requireNoneInTheNewLayout(Facts.sqlOf(Objects.requireNonNull(blueprint.next())));
+                    .requireNoneInTheNewLayout(LayoutText.sqlOf(Objects.requireNonNull(blueprint.next())));
             session.execute(blueprint.template().with("sample", sample).render("shard/shard#rehearse"));
             return Json.read(
                     session.texts("SELECT " + blueprint.keys().names().code() + ".rehearse()")

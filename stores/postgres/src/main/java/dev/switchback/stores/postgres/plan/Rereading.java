@@ -4,7 +4,7 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.postgres.catalog.Inspector;
-import dev.switchback.stores.postgres.codegen.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.codegen.AddedCode;
-import dev.switchback.stores.postgres.codegen.Carry;
+import dev.switchback.stores.postgres.codegen.drift.Carry;
+import dev.switchback.stores.postgres.codegen.move.AddedCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
@@ -27,10 +27,10 @@ record AddedValues(DatasetShard datasetShard, Installed installed, Carry carry) 
         List<String> versions = List.of(datasetShard.names().state() + ".versions");
         datasetShard.step(versions, LockMode.WRITERS, session -> {
             if (!isNoting(session) && datasetShard.beginFrom(installed, session) && !isNoting(session)) {
-                session.commit(template.render("codegen/amend#begin_owing") + "\n"
+                session.commit(template.render("codegen/drift/amend#begin_owing") + "\n"
                         + datasetShard.lock(versions, LockMode.WRITERS, attempt)
                         + template.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
-                                .render("codegen/amend#begin_noting"));
+                                .render("codegen/drift/amend#begin_noting"));
             }
         });
         try (Session session = datasetShard.server().background()) {
@@ -41,9 +41,9 @@ record AddedValues(DatasetShard datasetShard, Installed installed, Carry carry) 
                     ? ""
                     : template.with("keys", carry.scan())
                             .with("query", Sql.literal(carry.scan()))
-                            .render("codegen/amend#scan");
+                            .render("codegen/drift/amend#scan");
             Keys.useOwnOperators(session.begin(""), datasetShard.names(), List.of());
-            session.commit(scan + carry.sortedAmong("taken").render("codegen/amend#prune_noted") + ";");
+            session.commit(scan + carry.sortedAmong("taken").render("codegen/drift/amend#prune_noted") + ";");
         }
     }
 

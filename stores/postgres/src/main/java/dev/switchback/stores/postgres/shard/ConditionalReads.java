@@ -5,7 +5,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.Answers;
-import dev.switchback.stores.postgres.codegen.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.jdbc.Session;
 import java.util.List;
 import java.util.function.Supplier;

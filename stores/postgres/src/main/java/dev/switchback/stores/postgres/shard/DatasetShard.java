@@ -7,7 +7,7 @@ import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
@@ -114,7 +114,7 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
 
     /** For a step that drops all that the dataset has here. The port's transactions take the gate before any table, and so must it. */
     public String lockForRemoval(Session session, List<String> tables, LockAttempt attempt) {
-        String gate = "DO " + Sql.literal(names.template().render("codegen/gate#lock_for_drop"));
+        String gate = "DO " + Sql.literal(names.template().render("codegen/capture/gate#lock_for_drop"));
         return lockExisting(session, gate, tables, LockMode.EVERYONE, attempt);
     }
 

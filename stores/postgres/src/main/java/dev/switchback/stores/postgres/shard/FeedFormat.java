@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.LatePosts;
-import dev.switchback.stores.postgres.codegen.Partitions;
-import dev.switchback.stores.postgres.codegen.PassCode;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.LatePosts;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
+import dev.switchback.stores.postgres.codegen.record.PassCode;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -56,7 +56,7 @@ public final class FeedFormat {
             Keys keys = Keys.installed(session, names, datasetShard.slicing());
             SqlTemplate template = keys.template()
                     .with("pinned", Blueprint.PINNED)
-                    .with("queryOfP", keys.template().render("codegen/reach#query_of_p"));
+                    .with("queryOfP", keys.template().render("codegen/drift/reach#query_of_p"));
             session.execute(template.with("salvage", template.render("index/feed_salvage#functions"))
                     .with("oneSpelling", keys.haveOneSpelling())
                     .with("stream", Sql.literal(stream(template)))
@@ -88,7 +88,7 @@ public final class FeedFormat {
                 .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                 .with("waiting", template.render("index/feed_writes#waiting"))
                 .with("postedMore", FurtherRecords.CODE)
-                .with("queryOfP", template.render("codegen/reach#query_of_p"))
+                .with("queryOfP", template.render("codegen/drift/reach#query_of_p"))
                 .with(
                         "document",
                         template.with("record", "_record").with("query", "%1$s").render("index/feed#document"))

@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.catalog.Keys;
-import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;

@@ -19,15 +19,15 @@ import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Generator;
-import dev.switchback.stores.postgres.codegen.Partitions;
-import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.codegen.SpentCode;
-import dev.switchback.stores.postgres.codegen.TriggerCode;
-import dev.switchback.stores.postgres.codegen.UnnotedWrites;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
+import dev.switchback.stores.postgres.codegen.capture.TriggerCode;
+import dev.switchback.stores.postgres.codegen.capture.UnnotedWrites;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -421,7 +421,7 @@ public final class Installer {
                     "SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".restamp_ahead")) {
                 return;
             }
-            String some = admission(template).render("codegen/unfenced#restamp_ahead");
+            String some = admission(template).render("codegen/capture/unfenced#restamp_ahead");
             String after = "{}";
             while (after != null) {
                 after = session.texts(some, after).getFirst();

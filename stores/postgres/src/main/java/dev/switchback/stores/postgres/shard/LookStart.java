@@ -2,9 +2,9 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
-import dev.switchback.stores.postgres.codegen.OwnZone;
-import dev.switchback.stores.postgres.codegen.Partitions;
-import dev.switchback.stores.postgres.codegen.PinnedViews;
+import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Skips;
@@ -93,10 +93,12 @@ public record LookStart(long number, Present present, OwnZone zone) {
     private static Due due(Session session, Names names, boolean noticesRestores) {
         SqlTemplate template = names.template()
                 .with("neighbours", new DumpAndPublicationRights(session, names).behind())
-                .with("partitions", names.template().render("codegen/partitions#any"))
+                .with("partitions", names.template().render("codegen/capture/partitions#any"))
                 .with("zone", OwnZone.query(names))
                 .with("restored", noticesRestores ? names.template().render("shard/looks#restored") : "false")
-                .with("overhauled", noticesRestores ? names.template().render("codegen/least_epoch#due") : "false")
+                .with(
+                        "overhauled",
+                        noticesRestores ? names.template().render("codegen/drift/least_epoch#due") : "false")
                 .with("cascadeStop", PinnedViews.cascadeStopIsLost(names))
                 .with("shelf", DeferredDrops.due());
         return session.records(template.render("shard/looks#due"), Due.class).getFirst();

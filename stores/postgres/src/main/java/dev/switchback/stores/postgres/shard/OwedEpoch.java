@@ -12,7 +12,7 @@ import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 record OwedEpoch(DatasetShard datasetShard) {
     boolean isDue(Session session) {
         return session.hasRelation(datasetShard.names().state() + ".forms")
-                && session.isTrue(datasetShard.names().template().render("codegen/forms#owed"));
+                && session.isTrue(datasetShard.names().template().render("codegen/drift/forms#owed"));
     }
 
     void askIfDue(LockAttempt attempt) {
@@ -31,7 +31,7 @@ record OwedEpoch(DatasetShard datasetShard) {
                     installed.tables(),
                     LockMode.WRITERS,
                     session -> session.commit(datasetShard.lock(installed.tables(), LockMode.WRITERS, attempt) + "\n"
-                            + datasetShard.names().template().render("codegen/forms#ask_for_epoch")));
+                            + datasetShard.names().template().render("codegen/drift/forms#ask_for_epoch")));
         }
     }
 }

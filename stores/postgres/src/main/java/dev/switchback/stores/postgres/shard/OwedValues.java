@@ -2,9 +2,9 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.AttachedPartitions;
-import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -20,12 +20,12 @@ public record OwedValues(DatasetShard datasetShard) {
 
     /** The statements that hand the owed keys to the next functions, or nothing. They run under the swap's lock, after its own carrying. */
     static String takeOver(Session session, Blueprint blueprint, CodeSwap code) {
-        if (!session.hasRelation(code.oldCode() + ".owed")) {
+        if (!session.hasRelation(code.names().oldCode() + ".owed")) {
             return "";
         }
         SqlTemplate template = blueprint
                 .template()
-                .with("oldCode", code.oldCode())
+                .with("oldCode", code.names().oldCode())
                 .with("codeName", Sql.literal(code.names().code()));
         return "\n" + template.render("shard/owed#take_over") + "\n"
                 + template.render(blueprint.move() == null ? "shard/owed#in_one_database" : "shard/owed#in_a_move");

@@ -5,8 +5,8 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
-import dev.switchback.stores.postgres.codegen.Facts;
-import dev.switchback.stores.postgres.codegen.TrustCode;
+import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
@@ -262,7 +262,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
         session.execute("SAVEPOINT comparing; SET LOCAL search_path = pg_catalog, pg_temp");
         SqlTemplate template = names.template();
         List<String> held = session.texts(
-                template.with("objects", template.render("codegen/fact_kinds#objects"))
+                template.with("objects", template.render("codegen/drift/fact_kinds#objects"))
                         .render("shard/namesakes#defining_a_type"),
                 holder);
         session.execute("ROLLBACK TO comparing");

@@ -8,13 +8,13 @@ import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
-import dev.switchback.stores.postgres.codegen.AttachedPartitions;
-import dev.switchback.stores.postgres.codegen.Blueprint;
-import dev.switchback.stores.postgres.codegen.Carry;
-import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
-import dev.switchback.stores.postgres.codegen.Facts;
-import dev.switchback.stores.postgres.codegen.Spellings;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.drift.Carry;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
+import dev.switchback.stores.postgres.codegen.drift.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
@@ -127,7 +127,7 @@ public record Regeneration(
         session.execute("LOCK TABLE " + String.join(", ", tables) + " IN SHARE UPDATE EXCLUSIVE MODE");
         String renames = "";
         if (!amending
-                && session.isTrue(datasetShard.names().template().render("codegen/amend#shape_changed"))
+                && session.isTrue(datasetShard.names().template().render("codegen/drift/amend#shape_changed"))
                 && !isRespelled(session)) {
             Unamended unamended = new Unamended(session, datasetShard.names(), old, next);
             renames = unamended.takeBackRenames(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
@@ -146,7 +146,7 @@ public record Regeneration(
         }
         CodeSwap code = new CodeSwap(datasetShard.names());
         code.prepare(session, blueprint);
-        Facts.inherit(session, code);
+        Facts.inherit(session, code.names());
         annexes.prepare(session, blueprint);
         if (changes != null) {
             Facts.agree(
@@ -154,7 +154,7 @@ public record Regeneration(
                     datasetShard.names(),
                     changes.rules().stream().map(Alteration.Rule::key).toList());
         }
-        String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code.names());
         if (amending) {
             new AttachedPartitions(blueprint).owe(session);
         }

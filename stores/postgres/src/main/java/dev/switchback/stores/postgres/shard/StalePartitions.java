@@ -2,7 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Redefinition;

@@ -7,8 +7,8 @@ import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.Changes;
-import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.sql.Names;
@@ -115,7 +115,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     private String render(String section) {
         SqlTemplate template = names.template()
                 .with("renamed", names.template().render("shard/changes#renamed_columns"))
-                .with("ofAColumn", names.template().render("codegen/facts#of_a_column"));
+                .with("ofAColumn", names.template().render("codegen/drift/facts#of_a_column"));
         return template.with("rekeyed", template.render("shard/changes#rekeyed_tables"))
                 .with("agreedKeys", template.render("shard/changes#agreed_keys"))
                 .render("shard/changes#" + section);

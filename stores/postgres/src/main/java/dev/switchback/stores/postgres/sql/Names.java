@@ -26,7 +26,7 @@ public record Names(String dataset, String state, String code) {
     }
 
     /** Where the generated functions are while a step replaces them. */
-    String oldCode() {
+    public String oldCode() {
         return Sql.identifier("switchbackold_" + dataset);
     }
 
@@ -73,7 +73,7 @@ public record Names(String dataset, String state, String code) {
     public SqlTemplate template() {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
         SqlTemplate gate = new SqlTemplate().with("gatePrefix", Sql.literal("switchbackgate_" + dataset + "_"));
-        return gate.with("gates", gate.render("codegen/gate#schemas"))
+        return gate.with("gates", gate.render("codegen/capture/gate#schemas"))
                 .with("gateName", Sql.literal(gate()))
                 .with("gateLock", GATE_LOCKS + ", " + lock)
                 .with("writerLocks", WRITER_LOCKS)

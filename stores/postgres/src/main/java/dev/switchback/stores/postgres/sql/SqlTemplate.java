@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Values for the placeholders of the .sql resources. A template is a whole file, {@code schema/shard_1}, or the part after a
- * {@code -- name:} line, {@code codegen/layout#load}. Values are not searched for further placeholders.
+ * {@code -- name:} line, {@code codegen/record/layout#load}. Values are not searched for further placeholders.
  */
 public final class SqlTemplate {
     private static final String FUNCTION_QUOTE = "$switchback$";

@@ -1,0 +1,31 @@
+package dev.switchback.stores.postgres.codegen.capture;
+
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+
+/** Fills in gate.sql and writers.sql: how SQL enters a store, and what is done about each kind of writer. */
+public record GateCode(Blueprint blueprint) {
+    public String functions() {
+        Names names = blueprint.keys().names();
+        Move move = blueprint.move();
+        SqlTemplate base = blueprint.template();
+        SqlTemplate template = base.with("dataset", Sql.literal(names.dataset()))
+                .with("eventTriggers", DeferredDrops.eventTriggers())
+                .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
+                .with("recorded", names.setting("recorded"))
+                .with("toldOfIndex", names.setting("told_of_index"));
+        return String.join(
+                "\n",
+                template.render("codegen/capture/gate#functions"),
+                template.render("codegen/capture/writers#functions"),
+                move == null
+                        ? template.render("codegen/capture/gate#in_one_database")
+                        : template.render("codegen/capture/gate#in_a_move") + "\n"
+                                + template.with("portOnly", move.design().portOnly())
+                                        .render("codegen/capture/writers#in_a_move"));
+    }
+}

@@ -1,0 +1,35 @@
+package dev.switchback.stores.postgres.codegen.record;
+
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+
+/** Fills in effects.sql, and the functions of write_order.sql. */
+public record Effects(Blueprint blueprint) {
+    String functions() {
+        SqlTemplate template = blueprint
+                .template()
+                .with("plainOnce", isPlain().replace(".is_plain()", ".is_plain_when_planned()"))
+                .with(
+                        "tablesAndKeys",
+                        Sql.list(
+                                blueprint.tables(),
+                                table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
+                                        + Sql.textArray(table.key()) + ")"));
+        return template.render("codegen/record/effects#functions") + "\n"
+                + template.render("codegen/record/write_order#functions") + "\n"
+                + new References(blueprint).functions();
+    }
+
+    public String deferredTriggers() {
+        return blueprint.template().with("isPlain", isPlain()).render("codegen/record/effects#deferred_triggers");
+    }
+
+    /** A condition that the planner turns into a constant. */
+    public String isPlain() {
+        return blueprint
+                .template()
+                .with("scans", blueprint.pins().scans(blueprint.tables()))
+                .render("codegen/record/effects#is_plain");
+    }
+}

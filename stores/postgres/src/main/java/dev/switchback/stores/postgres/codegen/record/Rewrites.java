@@ -1,0 +1,93 @@
+package dev.switchback.stores.postgres.codegen.record;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
+import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Fills in rewrites.sql, and gives its guard to every generated function that reads a table in its caller's snapshot, so that no
+ * template can forget it. A call that the guard turns away is made again by {@code Session}, with the tables locked first.
+ */
+public record Rewrites(Blueprint blueprint) {
+    private static final Pattern FUNCTION = Pattern.compile(
+            "^(CREATE (?:OR REPLACE )?FUNCTION [^;$]*?)\\$switchback\\$(.*?)\\$switchback\\$",
+            Pattern.MULTILINE | Pattern.DOTALL);
+    private static final Pattern STABLE = Pattern.compile("\\bSTABLE\\b");
+    private static final Pattern FIRST_STATEMENT = Pattern.compile("^BEGIN\\b", Pattern.MULTILINE);
+    private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("--.*|'[^']*'|(\"[^\"]*\")");
+
+    public String functions() {
+        return blueprint
+                .template()
+                .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
+                .with("rewritten", Sql.literal(Errors.REWRITTEN))
+                .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
+                .render("codegen/record/rewrites#functions");
+    }
+
+    /** The script, with the guards in its functions. A group's name no table, and ask at each read. */
+    public String guarding(String script) {
+        if (blueprint.isOfAGroup()) {
+            return script;
+        }
+        Map<Mapping, String> queries = Stream.concat(
+                        Stream.of(blueprint.old()),
+                        Stream.ofNullable(blueprint.migration()).map(Blueprint.Migration::next))
+                .collect(Collectors.toMap(mapping -> mapping, blueprint.pins()::records));
+        return FUNCTION.matcher(script)
+                .replaceAll(function -> Matcher.quoteReplacement(
+                        STABLE.matcher(function.group(1)).find()
+                                ? guarded(function.group(), readBy(function.group(2), queries))
+                                : function.group()));
+    }
+
+    private String guarded(String function, List<MappedTable> read) {
+        if (read.isEmpty()) {
+            return function;
+        }
+        Matcher begin = FIRST_STATEMENT.matcher(function);
+        if (!begin.find()) {
+            throw new IllegalStateException("a STABLE function that reads a table must be in PL/pgSQL: " + function);
+        }
+        List<String> names = read.stream()
+                .flatMap(table -> Stream.of(table.name(), blueprint.pins().table(table)))
+                .distinct()
+                .toList();
+        String guard = blueprint
+                .template()
+                .with("names", Sql.textArray(names))
+                .with("scans", Sql.join(" UNION ALL ", read, this::scanOf))
+                .render("codegen/record/rewrites#guard");
+        return function.substring(0, begin.end()) + "\n" + guard + function.substring(begin.end());
+    }
+
+    /** A scan that is planned away still locks its table, but not the partitions. */
+    private String scanOf(MappedTable table) {
+        PinnedViews pins = blueprint.pins();
+        return table.table().partitioned()
+                ? pins.scanOfPartitions(table)
+                : "SELECT FROM " + pins.table(table) + " WHERE false";
+    }
+
+    private List<MappedTable> readBy(String body, Map<Mapping, String> queries) {
+        String code = COMMENT_OR_LITERAL.matcher(body).replaceAll("$1");
+        List<Mapping> queried = queries.entrySet().stream()
+                .filter(query -> body.contains(query.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return blueprint.tables().stream()
+                .filter(table -> code.contains(table.name())
+                        || code.contains(blueprint.pins().table(table))
+                        || queried.stream().anyMatch(mapping -> mapping.has(table.name())))
+                .toList();
+    }
+}
