@@ -1,4 +1,4 @@
 SET jit = off;
 INSERT INTO pay_periods
-SELECT id, p.* FROM employees, jsonb_to_recordset(pay_history) p(period text, gross numeric)
+SELECT ${key}, p.* FROM employees, jsonb_to_recordset(pay_history) p(period text, gross numeric)
 WHERE id > %d AND id <= %d

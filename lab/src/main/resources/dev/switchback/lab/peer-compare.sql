@@ -4,4 +4,4 @@ FROM employees e
 WHERE id > ? AND id <= ?
   AND pay_history::text <> (
       SELECT '[' || coalesce(string_agg('{"gross": ' || gross || ', "period": "' || period || '"}', ', ' ORDER BY period), '') || ']'
-      FROM pay_periods WHERE employee_id = e.id)
+      FROM pay_periods WHERE employee_id = e.${key})

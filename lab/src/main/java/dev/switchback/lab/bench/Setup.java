@@ -3,6 +3,7 @@ package dev.switchback.lab.bench;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.RecordKeys;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.job.Steps;
@@ -103,7 +104,8 @@ final class Setup {
     }
 
     Rig rig(int run, Employees.Shape shape, Map<String, Integer> extraStores) {
-        return up(new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape));
+        RecordKeys keys = shape == Employees.Shape.WIDE ? new RecordKeys.Emails(shards) : RecordKeys.NUMBERS;
+        return up(new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape, keys));
     }
 
     Rig rigWithSearch(int run) {

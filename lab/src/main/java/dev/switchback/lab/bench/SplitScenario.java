@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -46,6 +47,12 @@ final class SplitScenario implements Callable<Integer> {
             description = "Slow the peer down, rung by rung from 1 to 5, until a run of it holds 20 ms.")
     private int rung;
 
+    @CommandLine.Option(
+            names = "--schema",
+            paramLabel = "example|wide",
+            description = "The example's tables, or wide rows with keys of text and several indexes. Default: example.")
+    private SplitSchema schema = SplitSchema.EXAMPLE;
+
     private enum Interface {
         API,
         SQL
@@ -55,6 +62,10 @@ final class SplitScenario implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (load == Interface.SQL && schema != SplitSchema.EXAMPLE) {
+            Bench.progress("--load sql has statements only for --schema example");
+            return CommandLine.ExitCode.USAGE;
+        }
         List<JobRun> ours = new ArrayList<>();
         List<Volume> volumes = new ArrayList<>();
         List<PeerRun> peers = new ArrayList<>();
@@ -62,20 +73,21 @@ final class SplitScenario implements Callable<Integer> {
         race.alternate(setup, (side, run) -> {
             switch (side) {
                 case SWITCHBACK -> {
-                    try (Rig rig = setup.rig(run)) {
+                    try (Rig rig = setup.rig(run, schema.shape, Map.of())) {
                         volumes.add(Volume.of(rig.shards()));
                         ours.add(runJob(rig));
                     }
                 }
                 case PEER -> peers.add(runPeer(run));
                 case LIMIT -> {
-                    try (Rig rig = setup.rig(run)) {
-                        limits.add(OfflineLimit.seconds(rig.shards(), rig.employees()));
+                    try (Rig rig = setup.rig(run, schema.shape, Map.of())) {
+                        limits.add(OfflineLimit.seconds(rig.shards(), rig.employees(), schema));
                     }
                 }
             }
         });
-        BenchReport report = memory.addTo(race.report(setup, "split")).put("load", load);
+        BenchReport report =
+                memory.addTo(race.report(setup, "split")).put("load", load).put("schema", schema);
         if (!volumes.isEmpty()) {
             report.put("rows", Math.round(BenchReport.median(volumes, Volume::rows)))
                     .put("bytes", Math.round(BenchReport.median(volumes, Volume::bytes)));
@@ -103,11 +115,11 @@ final class SplitScenario implements Callable<Integer> {
 
     private PeerRun runPeer(int run) {
         while (true) {
-            try (Rig rig = setup.rig(run);
+            try (Rig rig = setup.rig(run, schema.shape, Map.of());
                     Steps job = load == Interface.SQL ? SqlJob.unadopted(rig) : Job.adopt(rig)) {
                 DirectShards shards = rig.shards();
-                PeerRun result =
-                        PeerRun.of(setup, job, () -> TriggerPeer.migrate(shards, rig.employees(), tuning()), () -> {});
+                PeerRun result = PeerRun.of(
+                        setup, job, () -> TriggerPeer.migrate(shards, rig.employees(), schema, tuning()), () -> {});
                 // Only the first run searches, so that all runs are of one tuning and a later miss is reported.
                 if (run > 0
                         || rung == 0

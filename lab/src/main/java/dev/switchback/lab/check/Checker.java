@@ -1,10 +1,10 @@
 package dev.switchback.lab.check;
 
 import dev.switchback.lab.check.Violation.Promise;
+import dev.switchback.lab.data.RecordKeys;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.protocol.SliceId;
-import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +23,11 @@ import java.util.stream.Stream;
  * @param records keys up to this one were loaded; the load inserts those above
  * @param newShards those of the store that the dataset moves to, or 0. Each link then has slices of its own.
  */
-public record Checker(IntToLongFunction firstContent, int records, int shards, int newShards) {
+public record Checker(IntToLongFunction firstContent, int records, int shards, int newShards, RecordKeys keys) {
+    public Checker(IntToLongFunction firstContent, int records, int shards, int newShards) {
+        this(firstContent, records, shards, newShards, RecordKeys.NUMBERS);
+    }
+
     /** For a dataset that stays in its store. */
     public Checker(IntToLongFunction firstContent, int records, int shards) {
         this(firstContent, records, shards, 0);
@@ -56,7 +60,7 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
         byKey.forEach((key, ofKey) -> ofKey.stream()
                 .filter(Exchange::succeeded)
                 .forEach(
-                        bySlice.computeIfAbsent(slicing.sliceOf(List.of(key.toString())), slice -> new ArrayList<>())
+                        bySlice.computeIfAbsent(slicing.sliceOf(List.of(keys.of(key))), slice -> new ArrayList<>())
                                 ::add));
         violations.addAll(bySlice.values().parallelStream()
                 .map(Fencing::check)
@@ -76,10 +80,6 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
 
     /** In a move, that of the links. */
     public Slicing slicing() {
-        return byId(shards).towards(newShards > 0 ? byId(newShards) : null);
-    }
-
-    private static Slicing byId(int shards) {
-        return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
+        return keys.slicing(shards).towards(newShards > 0 ? keys.slicing(newShards) : null);
     }
 }

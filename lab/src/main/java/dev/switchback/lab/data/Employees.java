@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
  * <p>Each write has a stamp of its own, which shows in the name and in the last period's pay, and may add or remove a
  * period. So no two writes are alike, yet a write leaves most of a history as it was, as a payroll run does.
  */
-public record Employees(int count, long seed, Shape shape) {
+public record Employees(int count, long seed, Shape shape, RecordKeys keys) {
     public static final String RECORDS_PATH = "/v1/datasets/employees/records/";
     public static final int MOST_PERIODS = 240;
 
@@ -22,6 +22,9 @@ public record Employees(int count, long seed, Shape shape) {
     /** Above all seeded pay, so that a stamp's pay is never a seeded one. */
     private static final long STAMPED_CENTS = 1_000_000;
 
+    /** Gives notes of 300 letters on average. */
+    private static final double NOTES_MU = 5.58;
+
     private static final List<String> NAMES =
             List.of("Amara Obi", "Zoë Keller", "Jun Sato", "Pat O'Neill", "Inès Roux", "Ravi Menon", "Olga Novak");
 
@@ -30,7 +33,13 @@ public record Employees(int count, long seed, Shape shape) {
         /** The example's: a name and a pay history. */
         PAY_HISTORY,
         /** Rows of about 150 bytes in six plain columns, one of them indexed. The stamp shows in the salary. */
-        FLAT
+        FLAT,
+        /** Both together, with notes, under a key of text: rows of about 1 kB in nine columns, with five indexes. */
+        WIDE
+    }
+
+    public Employees(int count, long seed, Shape shape) {
+        this(count, seed, shape, RecordKeys.NUMBERS);
     }
 
     public Employees(int count, long seed) {
@@ -55,7 +64,13 @@ public record Employees(int count, long seed, Shape shape) {
 
     /** The row as a line of {@code COPY}'s text format; no field has anything to escape. */
     public String copyLine(int id) {
-        String rest = shape == Shape.FLAT ? flat(id, FIRST_STAMP).copyFields() : history(id, FIRST_STAMP, 0);
+        String rest = switch (shape) {
+            case PAY_HISTORY -> history(id, FIRST_STAMP, 0);
+            case FLAT -> flat(id, FIRST_STAMP).copyFields();
+            case WIDE ->
+                String.join(
+                        "\t", keys.of(id), flat(id, FIRST_STAMP).copyFields(), notes(id), history(id, FIRST_STAMP, 0));
+        };
         return id + "\t" + name(id, FIRST_STAMP) + "\t" + rest + "\n";
     }
 
@@ -73,9 +88,17 @@ public record Employees(int count, long seed, Shape shape) {
     }
 
     private String rest(int id, long stamp, int fewestPeriods) {
-        return shape == Shape.FLAT
-                ? flat(id, stamp).jsonFields()
-                : "\"pay_history\":" + history(id, stamp, fewestPeriods);
+        return switch (shape) {
+            case PAY_HISTORY -> "\"pay_history\":" + history(id, stamp, fewestPeriods);
+            case FLAT -> flat(id, stamp).jsonFields();
+            case WIDE ->
+                "\"email\":\"" + keys.of(id) + "\"," + flat(id, stamp).jsonFields() + ",\"notes\":\"" + notes(id)
+                        + "\",\"pay_history\":" + history(id, stamp, fewestPeriods);
+        };
+    }
+
+    private String notes(int id) {
+        return FlatFields.letters(random(id).split(), NOTES_MU);
     }
 
     private FlatFields flat(int id, long stamp) {

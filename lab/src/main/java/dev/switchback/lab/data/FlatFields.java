@@ -13,15 +13,21 @@ record FlatFields(int department, LocalDate hiredOn, BigDecimal salary, String a
     private static final double ADDRESS_MU = 4.25;
 
     static FlatFields draw(SplittableRandom random, long cents) {
-        char[] address = new char[(int) Math.exp(ADDRESS_MU + random.nextGaussian() / 2)];
-        for (int i = 0; i < address.length; i++) {
-            address[i] = (char) random.nextInt('a', 'z' + 1);
-        }
+        String address = letters(random, ADDRESS_MU);
         return new FlatFields(
                 random.nextInt(DEPARTMENTS),
                 FOUNDED.plusDays(random.nextInt(7300)),
                 BigDecimal.valueOf(cents, 2),
-                new String(address));
+                address);
+    }
+
+    /** Their number is log-normal, with this mu and a sigma of 0.5. */
+    static String letters(SplittableRandom random, double mu) {
+        char[] letters = new char[(int) Math.exp(mu + random.nextGaussian() / 2)];
+        for (int i = 0; i < letters.length; i++) {
+            letters[i] = (char) random.nextInt('a', 'z' + 1);
+        }
+        return new String(letters);
     }
 
     String copyFields() {

@@ -7,12 +7,13 @@ import dev.switchback.lab.history.Snapshot.Layouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Where a dataset's layouts are, and how to read them by plain SQL. Every store places a key by its remainder. */
 public final class LayoutStores {
     private final String oldName;
-    private final String prelude;
+    private final Function<Layouts, String> queries;
     private final DirectShards old;
     private final ShardSlice part;
     private final @Nullable Destination destination;
@@ -20,18 +21,23 @@ public final class LayoutStores {
     private record Destination(String name, DirectShards shards, Query oldTables, Query tables) {}
 
     private LayoutStores(FleetInfo fleet, @Nullable Destination destination) {
-        this(fleet, DirectShards.MAIN, "", destination);
-    }
-
-    private LayoutStores(FleetInfo fleet, String oldName, String prelude, @Nullable Destination destination) {
-        this(fleet, oldName, prelude, destination, ShardSlice.WHOLE);
+        this(fleet, DirectShards.MAIN, queriesAfter(""), destination);
     }
 
     private LayoutStores(
-            FleetInfo fleet, String oldName, String prelude, @Nullable Destination destination, ShardSlice part) {
+            FleetInfo fleet, String oldName, Function<Layouts, String> queries, @Nullable Destination destination) {
+        this(fleet, oldName, queries, destination, ShardSlice.WHOLE);
+    }
+
+    private LayoutStores(
+            FleetInfo fleet,
+            String oldName,
+            Function<Layouts, String> queries,
+            @Nullable Destination destination,
+            ShardSlice part) {
         this.part = part;
         this.oldName = oldName;
-        this.prelude = prelude;
+        this.queries = queries;
         this.old = DirectShards.of(fleet, oldName);
         this.destination = destination;
     }
@@ -43,12 +49,22 @@ public final class LayoutStores {
 
     /** Like {@link #one}, for one of several load generators that divide the shards between them. */
     public static LayoutStores partOfOne(FleetInfo fleet, ShardSlice part) {
-        return new LayoutStores(fleet, DirectShards.MAIN, "", null, part);
+        return new LayoutStores(fleet, DirectShards.MAIN, queriesAfter(""), null, part);
     }
 
     /** Like {@link #one}, where the layout with the JSON column keeps it in the table {@code pay_histories}. */
     public static LayoutStores withHistoryTable(FleetInfo fleet) {
-        return new LayoutStores(fleet, DirectShards.MAIN, Resources.sql("with-history-table"), null);
+        return new LayoutStores(fleet, DirectShards.MAIN, queriesAfter(Resources.sql("with-history-table")), null);
+    }
+
+    /** Like {@link #one}, for {@link Employees.Shape#WIDE}. */
+    public static LayoutStores wide(FleetInfo fleet) {
+        return new LayoutStores(
+                fleet, DirectShards.MAIN, layouts -> (layouts == Layouts.OLD ? Query.FLAT : Query.WIDE).sql(), null);
+    }
+
+    private static Function<Layouts, String> queriesAfter(String prelude) {
+        return layouts -> prelude + Query.valueOf(layouts.name()).sql();
     }
 
     /** The table moves to that store as it is. */
@@ -62,7 +78,8 @@ public final class LayoutStores {
 
     public static LayoutStores between(FleetInfo fleet, String from, String store, Employees.Shape shape) {
         Query tables = shape == Employees.Shape.FLAT ? Query.FLAT : Query.OLD;
-        return new LayoutStores(fleet, from, "", new Destination(store, DirectShards.of(fleet, store), tables, tables));
+        return new LayoutStores(
+                fleet, from, queriesAfter(""), new Destination(store, DirectShards.of(fleet, store), tables, tables));
     }
 
     /** The table moves to that store, where the pay history has a table of its own. */
@@ -86,8 +103,7 @@ public final class LayoutStores {
     /** Reads the layouts while writes go on. */
     public List<Snapshot> read(Layouts layouts, String step) {
         if (destination == null) {
-            return QuillmarkTables.read(
-                    old, part, prelude + Query.valueOf(layouts.name()).sql(), step, true);
+            return QuillmarkTables.read(old, part, queries.apply(layouts), step, true);
         }
         return readStores(destination, layouts, step, false);
     }

@@ -28,7 +28,9 @@ public final class QuillmarkTables {
         OLD,
         BOTH,
         NEW,
-        FLAT;
+        FLAT,
+        /** {@link Employees.Shape#WIDE} with both layouts, or after the split. */
+        WIDE;
 
         String sql() {
             return Resources.sql("read-" + name().toLowerCase(Locale.ROOT));
@@ -47,8 +49,9 @@ public final class QuillmarkTables {
                 .filter(part::has)
                 .mapToObj(shards.urls()::get)
                 .toList());
-        boolean flat = employees.shape() == Employees.Shape.FLAT;
-        own.execute(flat ? Resources.sql("flat-schema") : Resources.example("quillmark/schema.sql"));
+        boolean example = employees.shape() == Employees.Shape.PAY_HISTORY;
+        String shape = employees.shape().name().toLowerCase(Locale.ROOT);
+        own.execute(example ? Resources.example("quillmark/schema.sql") : Resources.sql(shape + "-schema"));
         int streams = own.streamsForAllCores();
         shards.inParallel(part, streams, (connection, shard, stream) -> {
             CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY employees FROM STDIN");
@@ -66,8 +69,8 @@ public final class QuillmarkTables {
             }
             return copy.endCopy();
         });
-        if (flat) {
-            own.execute(Resources.sql("flat-index"));
+        if (!example) {
+            own.execute(Resources.sql(shape + "-index"));
         }
         own.execute("VACUUM (FREEZE, ANALYZE) employees");
     }

@@ -1,5 +1,6 @@
 package dev.switchback.lab.job;
 
+import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.load.Load;
@@ -18,6 +19,9 @@ public final class Job extends Steps {
 
     /** Adopts the dataset, for the split. The load is paused until {@link #warmUp} or {@link Load#setRate}. */
     public static Job adopt(Rig rig) {
+        if (isWide(rig)) {
+            return adopt(rig, Resources.lab("wide-split.yaml"), LayoutStores.wide(rig.fleet()));
+        }
         return adopt(rig, Resources.example("quillmark/" + MIGRATION + ".yaml"), LayoutStores.one(rig.fleet()));
     }
 
@@ -39,8 +43,13 @@ public final class Job extends Steps {
 
     static Operator adoptEmployees(Rig rig) {
         Operator operator = rig.operator();
-        operator.run("adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")), "--wait");
+        String dataset = isWide(rig) ? Resources.lab("wide-dataset.yaml") : Resources.example("quillmark/dataset.yaml");
+        operator.run("adopt", rig.file("dataset.yaml", dataset), "--wait");
         return operator;
+    }
+
+    private static boolean isWide(Rig rig) {
+        return rig.employees().shape() == Employees.Shape.WIDE;
     }
 
     @Override

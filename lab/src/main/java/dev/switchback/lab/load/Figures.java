@@ -44,8 +44,8 @@ public record Figures(
     }
 
     public String summary() {
-        return "write p50 %.1f, p99 %.1f, p99.9 %.1f, worst shard's p99 %.1f, read p99 %.1f, longest %.0f ms; %d failed"
-                .formatted(writeP50, writeP99, writeP999, worstShardP99, readP99, longestWait, failed);
+        return "write p50 %.1f, p99 %.1f, p99.9 %.1f, worst window's p99 %.1f, worst shard's p99 %.1f, read p99 %.1f, longest %.0f ms; %d failed"
+                .formatted(writeP50, writeP99, writeP999, worstWindowP99, worstShardP99, readP99, longestWait, failed);
     }
 
     /** The spans count as one stretch of time. A last window of under 5 s joins the one before it. */

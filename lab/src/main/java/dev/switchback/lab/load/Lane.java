@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class Lane {
 
     private final Context context;
     private final HttpClientAgent client;
-    private final String recordsPath;
+    private final IntFunction<String> pathOfKey;
     private final String authorization;
     private final Consumer<Exchange> sink;
     private final ObjLongConsumer<String> failures;
@@ -48,11 +49,11 @@ final class Lane {
             Vertx vertx,
             Context context,
             HttpVersion protocol,
-            String recordsPath,
+            IntFunction<String> pathOfKey,
             String token,
             Consumer<Exchange> sink,
             ObjLongConsumer<String> failures) {
-        this.recordsPath = recordsPath;
+        this.pathOfKey = pathOfKey;
         this.failures = failures;
         this.context = context;
         this.sink = sink;
@@ -108,7 +109,7 @@ final class Lane {
                             .setSsl("https".equals(router.getScheme()))
                             .setHost(router.getHost())
                             .setPort(router.getPort())
-                            .setURI(recordsPath + request.key())
+                            .setURI(pathOfKey.apply(request.key()))
                             .setTimeout(TIMEOUT_MILLIS))
                     .onComplete(this::send, neverSent -> {
                         if (routers.size() > 1) {

@@ -89,8 +89,14 @@ public final class Load extends Traffic {
         random = new SplittableRandom(~employees.seed());
         int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerLane);
         vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-        Supplier<Deployable> lane = () -> context -> Future.succeededFuture(
-                lanes.add(new Lane(vertx, context, protocol, recordsPath, token, this::record, this::noteFailure)));
+        Supplier<Deployable> lane = () -> context -> Future.succeededFuture(lanes.add(new Lane(
+                vertx,
+                context,
+                protocol,
+                key -> recordsPath + employees.keys().of(key),
+                token,
+                this::record,
+                this::noteFailure)));
         // One deployment, because its instances each get a loop of their own, and separate deployments may not.
         vertx.deployVerticle(lane, new DeploymentOptions().setInstances(loops)).await();
     }
@@ -275,7 +281,8 @@ public final class Load extends Traffic {
                 key -> stores.part().has(key) ? employees.firstContent(key) : Content.ABSENT,
                 employees.count(),
                 stores.oldShards(),
-                stores.newShards());
+                stores.newShards(),
+                employees.keys());
     }
 
     private void record(Exchange exchange) {

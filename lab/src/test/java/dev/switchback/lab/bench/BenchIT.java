@@ -33,6 +33,13 @@ class BenchIT {
         assertThat(run(new SplitScenario(), flags)).isZero();
     }
 
+    @Test
+    void splitRunsOnTheWideSchema() {
+        String flags =
+                "--schema wide --until verified --shards 2 --routers 1 --agents 1 --records 200 --rate 50 --runs 1 --warm-up 1 --throttle off";
+        assertThat(run(new SplitScenario(), flags)).isZero();
+    }
+
     private static int run(Object scenario, String flags) {
         return new CommandLine(scenario)
                 .setCaseInsensitiveEnumValuesAllowed(true)
