@@ -305,49 +305,49 @@
 # Gates
 - name: gate-detach
   rule: No detach once the old store has restarted
-  file: core/Detaches.java
-  text: 'link -> isHeld(dataset, link),'
+  file: migration/Detaches.java
+  text: 'link -> Links.isHeld(dataset, link),'
   replacement: 'link -> false,'
 - name: gate-cutover
   rule: Cutover needs a copy, its constraints and a verdict
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'blockers.addAll(verified(subject, concerned));'
   replacement: 'blockers.addAll(unreported(subject, concerned));'
 - name: gate-reported
   rule: A cutover waits for the previous intent's report
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'blockers.addAll(unreported(subject, concerned));'
   replacement: ''
 - name: gate-whole
   rule: Contract needs every slice cut over
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'subject.slicesCutOver() < subject.slices()'
   replacement: 'false'
   test: core GatesTest#contractListsEveryGateThatFails
 - name: gate-routers
   rule: Contract needs every router's confirmation
-  file: core/Roll.java
+  file: gates/RouterGate.java
   text: 'needed.isAfter(router.getValue().confirmedOf(dataset.name()))'
   replacement: 'false'
 - name: gate-verified
   rule: Contract needs a verification since the cutover
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'if (migration.roundFollowsCutover()) {'
   replacement: 'if (true) {'
   test: core GatesTest#aRoundAskedForBeforeTheCutoverWasReportedDoesNotCount
 - name: gate-window
   rule: Contract waits for the window
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'now.isBefore(windowEnd)'
   replacement: 'false'
 - name: gate-approval
   rule: Contract needs a standing approval
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'if (!migration.approved()) {'
   replacement: 'if (migration.approval() == null) {'
 - name: gate-unused
   rule: Contract needs the old layout to be out of use
-  file: core/Gates.java
+  file: gates/Gates.java
   text: 'blockers.addAll(oldLayoutInUse(subject));'
   replacement: ''
   test: core GatesTest#contractHeedsWhatTheStoresSayAfterTheApproval
@@ -355,7 +355,7 @@
 # Controllers
 - name: deduplication
   rule: A command takes effect once
-  file: core/Commands.java
+  file: rules/Commands.java
   text: 'earlier.isPresent() &&'
   replacement: 'false &&'
 - name: log-reads

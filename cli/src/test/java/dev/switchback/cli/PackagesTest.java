@@ -16,6 +16,7 @@ class PackagesTest {
     @CsvSource({
         "dev.switchback.stores.postgres, sql jdbc catalog model codegen.blueprint codegen.record codegen.mirror"
                 + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move index plan",
+        "dev.switchback.core, state query gates decision cluster migration rules status",
         "dev.switchback.agent, throttle pass worker traffic move index"
     })
     void aPackageUsesOnlyThoseBeforeIt(String root, String names) {
@@ -27,7 +28,9 @@ class PackagesTest {
         for (int i = 1; i < order.size(); i++) {
             forbid(module, order.get(i - 1), order.subList(i, order.size()));
         }
-        forbid(module, root + ".index", List.of(root + ".move"));
+        if (order.contains(root + ".index")) {
+            forbid(module, root + ".index", List.of(root + ".move"));
+        }
     }
 
     private static void forbid(JavaClasses module, String user, List<String> used) {

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
+import dev.switchback.core.decision.Input;
 import dev.switchback.core.state.Announced;
 import dev.switchback.core.state.Announced.Raised;
 import dev.switchback.core.state.State;

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Recovery;
+import dev.switchback.core.migration.Recovery;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
+import dev.switchback.core.decision.Input;
 import dev.switchback.protocol.Epoch;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Detaches;
-import dev.switchback.core.Input;
-import dev.switchback.core.Progress;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
 import dev.switchback.protocol.Blocker;

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Progress;
+import dev.switchback.core.query.Progress;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;

@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Recovery;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Recovery;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;

@@ -1,9 +1,9 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Addresses;
-import dev.switchback.core.Input;
-import dev.switchback.core.RevivedTokens;
-import dev.switchback.core.Roll;
+import dev.switchback.core.cluster.Addresses;
+import dev.switchback.core.cluster.RevivedTokens;
+import dev.switchback.core.cluster.Roll;
+import dev.switchback.core.decision.Input;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.RollEntry;

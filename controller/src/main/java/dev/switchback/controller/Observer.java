@@ -1,11 +1,11 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Details;
-import dev.switchback.core.Progress;
-import dev.switchback.core.Statuses;
-import dev.switchback.core.Troubles;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Announced.Raised;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Details;
+import dev.switchback.core.status.Statuses;
+import dev.switchback.core.status.Troubles;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationDetail;

@@ -1,15 +1,15 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Detaches;
-import dev.switchback.core.Details;
-import dev.switchback.core.Input;
-import dev.switchback.core.MoveDrafts;
-import dev.switchback.core.Outcome;
-import dev.switchback.core.PortGate;
-import dev.switchback.core.Progress;
-import dev.switchback.core.Statuses;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.gates.PortGate;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.migration.MoveDrafts;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Details;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;

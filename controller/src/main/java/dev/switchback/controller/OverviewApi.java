@@ -1,9 +1,9 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Details;
-import dev.switchback.core.Progress;
-import dev.switchback.core.Statuses;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Details;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.access.Role;

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.NewPartitions;
+import dev.switchback.core.migration.NewPartitions;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.CommandRequest;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Freezes;
-import dev.switchback.core.Tokens;
+import dev.switchback.core.cluster.Freezes;
+import dev.switchback.core.cluster.Tokens;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.access.TokenList;

@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Outcome;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Outcome;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Problem;

@@ -1,12 +1,12 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Addresses;
-import dev.switchback.core.Decision;
-import dev.switchback.core.Detaches;
-import dev.switchback.core.Input;
-import dev.switchback.core.MoveSuspensions;
-import dev.switchback.core.Rules;
-import dev.switchback.core.Takeovers;
+import dev.switchback.core.cluster.Addresses;
+import dev.switchback.core.cluster.Takeovers;
+import dev.switchback.core.decision.Decision;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.migration.MoveSuspensions;
+import dev.switchback.core.rules.Rules;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;

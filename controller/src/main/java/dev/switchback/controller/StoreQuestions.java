@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Findings;
-import dev.switchback.core.Outcome;
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.Agent;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;

@@ -1,6 +1,6 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Takeovers;
+import dev.switchback.core.cluster.Takeovers;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Trial;

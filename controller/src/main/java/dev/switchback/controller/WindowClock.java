@@ -1,7 +1,7 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Windows;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Windows;
 import dev.switchback.core.state.State;
 import java.time.Instant;
 import java.util.Collections;

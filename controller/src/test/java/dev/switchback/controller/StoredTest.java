@@ -2,11 +2,11 @@ package dev.switchback.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.core.Decision;
-import dev.switchback.core.Input;
-import dev.switchback.core.Outcome;
-import dev.switchback.core.Rules;
-import dev.switchback.core.Views;
+import dev.switchback.core.decision.Decision;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.rules.Rules;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;

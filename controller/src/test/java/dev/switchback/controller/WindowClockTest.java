@@ -2,7 +2,7 @@ package dev.switchback.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.core.Input;
+import dev.switchback.core.decision.Input;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import java.time.Duration;

@@ -2,6 +2,9 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.cluster.Addresses;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Recovery;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.HeldAddresses;

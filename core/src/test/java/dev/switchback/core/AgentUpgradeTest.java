@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.ShardOrders;
 import java.time.Duration;

@@ -4,6 +4,9 @@ import static dev.switchback.core.Scenario.CONTRACT;
 import static dev.switchback.core.Scenario.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;

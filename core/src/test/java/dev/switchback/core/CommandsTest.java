@@ -11,6 +11,9 @@ import static dev.switchback.core.Scenario.START;
 import static dev.switchback.core.Scenario.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.AuditLog;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;

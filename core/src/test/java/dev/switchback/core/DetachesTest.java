@@ -11,6 +11,13 @@ import static dev.switchback.core.MoveScenario.VOUCH;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.query.Progress;
+import dev.switchback.core.rules.Rules;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;

@@ -11,6 +11,9 @@ import static dev.switchback.core.Scenario.WINDOW;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.query.Progress;
+import dev.switchback.core.status.Details;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.Basis;
 import dev.switchback.protocol.operator.Command;

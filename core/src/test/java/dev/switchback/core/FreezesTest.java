@@ -8,6 +8,8 @@ import static dev.switchback.core.Scenario.SPLIT;
 import static dev.switchback.core.Scenario.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.query.Schedule;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.Freeze;
 import dev.switchback.protocol.operator.History;

@@ -11,6 +11,8 @@ import static dev.switchback.core.Scenario.VERIFY;
 import static dev.switchback.core.Scenario.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.cluster.Roll;
+import dev.switchback.core.decision.Input;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;

@@ -1,5 +1,8 @@
 package dev.switchback.core;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.query.Progress;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;

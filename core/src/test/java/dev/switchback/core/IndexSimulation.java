@@ -4,6 +4,9 @@ import static dev.switchback.core.IndexScenario.INDEX;
 import static dev.switchback.core.Scenario.DATASET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.migration.IndexSteps;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
 import dev.switchback.core.state.Migration;

@@ -10,6 +10,9 @@ import static dev.switchback.core.IndexScenario.ROLLBACK;
 import static dev.switchback.core.IndexScenario.VERIFY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.status.Details;
+import dev.switchback.core.status.Troubles;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;

@@ -9,6 +9,9 @@ import static dev.switchback.core.IndexScenario.start;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;

@@ -3,8 +3,10 @@ package dev.switchback.core;
 import static dev.switchback.core.Scenario.DATASET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Views;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Details;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;

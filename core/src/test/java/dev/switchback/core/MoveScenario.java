@@ -2,6 +2,11 @@ package dev.switchback.core;
 
 import static dev.switchback.core.Scenario.DATASET;
 
+import dev.switchback.core.decision.Draft;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.migration.MoveSuspensions;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;

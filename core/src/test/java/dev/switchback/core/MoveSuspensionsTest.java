@@ -6,7 +6,11 @@ import static dev.switchback.core.MoveScenario.MOVE;
 import static dev.switchback.core.MoveScenario.ROLLBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.Migration;
+import dev.switchback.core.status.Statuses;
+import dev.switchback.core.status.Troubles;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.Command;

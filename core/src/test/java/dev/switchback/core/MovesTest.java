@@ -12,6 +12,10 @@ import static dev.switchback.core.MoveScenario.START;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.migration.Detaches;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;

@@ -2,6 +2,9 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;

@@ -7,6 +7,13 @@ import static dev.switchback.core.Scenario.ROLLBACK;
 import static dev.switchback.core.Scenario.ROLLBACK_ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.cluster.Addresses;
+import dev.switchback.core.cluster.Roll;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.LostEpochs;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.migration.Recovery;
+import dev.switchback.core.query.Next;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -205,7 +212,7 @@ class RecoveryTest {
 
         assertThat(restore(move.rules, latest).refusal(MoveScenario.DETACH)).contains("recovering");
         assertThat(move.report().rules.reply(MoveScenario.DETACH).epoch().value())
-                .isGreaterThan(Recovery.STRIDE);
+                .isGreaterThan(LostEpochs.STRIDE);
         assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
     }
 
@@ -227,7 +234,8 @@ class RecoveryTest {
                 .as("before a look")
                 .contains("recovering");
 
-        assertThat(move.report().rules.reply(statement).epoch().value()).isGreaterThan(lost.value() + Recovery.STRIDE);
+        assertThat(move.report().rules.reply(statement).epoch().value())
+                .isGreaterThan(lost.value() + LostEpochs.STRIDE);
         assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
     }
 
@@ -237,7 +245,7 @@ class RecoveryTest {
 
         restore(scenario, State.EMPTY).run(Scenario.ADOPT);
 
-        assertThat(scenario.state.dataset(Scenario.DATASET).epoch().value()).isGreaterThan(Recovery.STRIDE);
+        assertThat(scenario.state.dataset(Scenario.DATASET).epoch().value()).isGreaterThan(LostEpochs.STRIDE);
     }
 
     @Test

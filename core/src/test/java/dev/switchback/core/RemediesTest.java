@@ -2,6 +2,11 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.gates.Ladder;
+import dev.switchback.core.migration.NewPartitions;
+import dev.switchback.core.query.Next;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.operator.Command;

@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.migration.Renewals;
 import dev.switchback.protocol.Epoch;
 import org.junit.jupiter.api.Test;
 

@@ -8,6 +8,7 @@ import static dev.switchback.core.Scenario.ROLLBACK_ALL;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;

@@ -1,7 +1,15 @@
 package dev.switchback.core;
 
+import dev.switchback.core.decision.Decision;
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.query.Progress;
+import dev.switchback.core.rules.Rules;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;

@@ -2,6 +2,8 @@ package dev.switchback.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.decision.Views;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.ClusterStatus;

@@ -4,8 +4,11 @@ import static dev.switchback.core.Scenario.DATASET;
 import static dev.switchback.core.Scenario.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.MigrationStanding;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.Command;

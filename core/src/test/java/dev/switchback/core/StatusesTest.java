@@ -12,6 +12,8 @@ import static dev.switchback.core.Scenario.WINDOW;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.query.Progress;
+import dev.switchback.core.status.Details;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;

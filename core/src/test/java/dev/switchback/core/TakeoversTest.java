@@ -3,6 +3,9 @@ package dev.switchback.core;
 import static dev.switchback.core.Scenario.DATASET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.cluster.Takeovers;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.query.Progress;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.Trial;

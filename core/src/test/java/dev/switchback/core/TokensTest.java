@@ -7,6 +7,11 @@ import static dev.switchback.core.Scenario.START;
 import static dev.switchback.core.Scenario.VERIFY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.cluster.RevivedTokens;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.decision.Views;
+import dev.switchback.core.migration.Recovery;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.access.Role;

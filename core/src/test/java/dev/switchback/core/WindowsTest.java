@@ -8,6 +8,8 @@ import static dev.switchback.core.Scenario.WINDOW;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Recovery;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.operator.Command;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.switchback.controller;
 
-import dev.switchback.core.Detaches;
-import dev.switchback.core.Input;
-import dev.switchback.core.MoveSuspensions;
-import dev.switchback.core.Progress;
-import dev.switchback.core.Takeovers;
+import dev.switchback.core.cluster.Takeovers;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.migration.MoveSuspensions;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;

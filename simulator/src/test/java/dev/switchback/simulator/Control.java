@@ -1,13 +1,13 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Decision;
-import dev.switchback.core.Input;
-import dev.switchback.core.Outcome;
-import dev.switchback.core.Rules;
-import dev.switchback.core.Statuses;
+import dev.switchback.core.decision.Decision;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.rules.Rules;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Statuses;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;

@@ -1,7 +1,7 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Views;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Views;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;

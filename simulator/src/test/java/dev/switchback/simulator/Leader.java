@@ -1,7 +1,7 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Progress;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;

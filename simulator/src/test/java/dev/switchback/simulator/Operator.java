@@ -1,8 +1,8 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Findings;
-import dev.switchback.core.Input;
-import dev.switchback.core.Outcome;
+import dev.switchback.core.decision.Findings;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;

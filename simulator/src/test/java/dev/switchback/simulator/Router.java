@@ -1,7 +1,7 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Input;
-import dev.switchback.core.Views;
+import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Views;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;

@@ -1,6 +1,6 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Views;
+import dev.switchback.core.decision.Views;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.ShardRecord;

@@ -1,7 +1,0 @@
-package dev.switchback.core;
-
-import dev.switchback.core.state.Event;
-import java.util.List;
-
-/** The events to commit, if any, and what to answer once they are. */
-public record Decision(List<Event> events, Outcome outcome) {}

@@ -1,0 +1,121 @@
+package dev.switchback.core.gates;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.routing.DatabaseName;
+import dev.switchback.protocol.routing.PortSessions;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.TableSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What the sessions of the routers' SQL port mean for a move's handoffs. It spares errors, and no promise rests on it: sessions come
+ * and go, and a router that does not answer is left out.
+ */
+public record PortGate(Dataset dataset, PortSessions sessions) {
+    private static final String NOT_READY = "port_not_ready";
+    private static final int MOST_NAMED = 10;
+
+    /**
+     * How many slices a cutover gives the new store, if these are wanted. A session cannot say which slices it will use, so it needs all
+     * of a link's in one store. This rounds up, but a canary never becomes the whole cutover.
+     */
+    public int inWholeLinks(int wanted) {
+        if (!keepsLinksWhole() || wanted == dataset.slices()) {
+            return wanted;
+        }
+        int perLink = dataset.slicing().bucketsPerShard();
+        int links = Math.min(Math.ceilDiv(wanted, perLink), dataset.shards().size() - 1);
+        if (links == 0) {
+            throw ProblemException.refused(
+                    NOT_READY,
+                    "the SQL port has sessions, which need all of a link's slices in one store, and this move has only one link",
+                    "cut over all at once, without --percent");
+        }
+        return links * perLink;
+    }
+
+    public boolean keepsLinksWhole() {
+        return dataset.moving() && !sessions.groups().isEmpty();
+    }
+
+    /** @param whole every link is to be cut over */
+    public List<Blocker> againstCutover(boolean whole) {
+        return !dataset.moving()
+                ? List.of()
+                : sessions.groups().stream()
+                        .filter(PortSessions.Group::follows)
+                        .flatMap(group -> obstacles(group, whole))
+                        .distinct()
+                        .limit(MOST_NAMED)
+                        .toList();
+    }
+
+    /** For {@code status}: who would hold up a cutover, and whom a handoff would end. */
+    public List<String> notes() {
+        Map<String, Integer> anchored = sessions.groups().stream()
+                .filter(group -> group.follows() && group.anchor() != null)
+                .collect(Collectors.toMap(
+                        group -> group.who() + ", with " + group.anchor(),
+                        PortSessions.Group::count,
+                        Integer::sum,
+                        TreeMap::new));
+        Stream<String> ending = anchored.entrySet().stream()
+                .limit(MOST_NAMED)
+                .map(held -> "a handoff ends " + held.getValue() + (held.getValue() == 1 ? " session" : " sessions")
+                        + " of the SQL port: " + held.getKey());
+        boolean cutOver = dataset.slicesIntendedFor(dataset.running().layoutId()) == dataset.slices();
+        return Stream.concat(
+                        ending,
+                        cutOver
+                                ? Stream.empty()
+                                : againstCutover(true).stream().map(blocker -> "cutover will be refused: " + blocker))
+                .toList();
+    }
+
+    private Stream<Blocker> obstacles(PortSessions.Group group, boolean whole) {
+        String store = dataset.running().plan().store();
+        Stream.Builder<Blocker> found = Stream.builder();
+        if (group.loginFailure() != null) {
+            found.add(Blocker.of(
+                    NOT_READY,
+                    group.who() + " cannot log in to store " + store + ": " + group.loginFailure(),
+                    "give the role the same password there, and let the routers in"));
+        }
+        List<Integer> links = DatabaseName.parse(group.database()).links(dataset.slicing());
+        if (links.stream()
+                                .map(link -> dataset.slicing().link(link).to())
+                                .distinct()
+                                .count()
+                        > 1
+                || (links.size() > 1 && !whole)) {
+            found.add(Blocker.of(
+                    NOT_READY,
+                    "the records of " + group.who() + " would be on several servers",
+                    "connect it once for each link, as to " + dataset.name() + ".0of"
+                            + dataset.shards().size()));
+        }
+        List<String> gone = tablesLeftBehind();
+        if (!gone.isEmpty()) {
+            found.add(Blocker.of(
+                    NOT_READY,
+                    group.who() + " would follow to store " + store + ", which has no " + String.join(", ", gone),
+                    "have each application name the store that its SQL is written for, as in " + group.database() + "."
+                            + dataset.store().name()));
+        }
+        return found.build();
+    }
+
+    private List<String> tablesLeftBehind() {
+        Plan plan = dataset.running().plan();
+        return dataset.layout().tables().stream()
+                .filter(table -> !plan.keeps(table) && !plan.replaces(table))
+                .map(TableSpec::name)
+                .toList();
+    }
+}
