@@ -289,6 +289,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A move's old tables answered privileged roles with stale rows](stale-reads-at-contract.md) | fixed, but for a superuser's `COPY` |
 |  | [A trigger that came during a split was not asked about](trigger-added-outside-the-dataset.md) | fixed |
 |  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed, but for a move that was already cut over |
+|  | [A deleted record's value overwrote that of the record which took its key](kept-value-reached-a-later-record.md) | fixed |
 |  | [The checker took a counter that began again for a new tag](checker-took-a-new-counter-for-a-tag.md) | fixed |
 |  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | open |
 |  | [A group's contract stuck on null values](group-contract-null-keys.md) | fixed |

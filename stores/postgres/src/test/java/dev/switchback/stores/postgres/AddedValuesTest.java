@@ -28,6 +28,7 @@ class AddedValuesTest {
     private static final String WRITE = """
             UPDATE boxes SET weight = 9, "Colour's" = CASE id WHEN 1 THEN 'red "é"' END;
             UPDATE parts SET ratio = '{0.1234567890123456,NaN}' WHERE n = 2; INSERT INTO parts VALUES (2, 1, '{}')""";
+    private static final long ABOVE_THE_FIRST_FLOOR = 105;
     private static final String ROWS = "SELECT b::text FROM boxes b UNION ALL SELECT p::text FROM parts p ORDER BY 1";
 
     @ParameterizedTest
@@ -69,6 +70,40 @@ class AddedValuesTest {
                     .contains("blue", "0.1234567890123456")
                     .doesNotContain("red");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noneReachesARecordThatWasMadeAgainAndHasComeToTheSameCounter(boolean amended) throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            Database next = rig.next.getFirst();
+            next.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("INSERT INTO boxes VALUES (3, 0, 'red')"));
+            patchUpTo(rig, "3", ABOVE_THE_FIRST_FLOOR);
+            Rig.served(rig.rollBack().wrapped("DELETE FROM boxes WHERE id = 3"));
+            // A tombstone of an earlier epoch goes whatever its counter.
+            rig.beginReadmit().awaitRoutes().sweep();
+            rig.old.alter(amended ? "ALTER TABLE boxes ADD colour text" : "");
+            Rig.served(rig.wrapped("INSERT INTO boxes VALUES (3, 0" + (amended ? ", 'blue')" : ")")));
+            patchUpTo(rig, "3", ABOVE_THE_FIRST_FLOOR - 1);
+            Rig.served(rig.wrapped("UPDATE boxes SET weight = 2 WHERE id = 3"));
+            if (amended) {
+                rig.amend();
+            }
+            assertThat(next.texts("SELECT coalesce(colour, 'none') FROM boxes WHERE id = 3"))
+                    .containsExactly(amended ? "blue" : "none");
+        }
+    }
+
+    private static void patchUpTo(MoveRig rig, String key, long counter) {
+        long reached;
+        do {
+            reached = Rig.served(rig.send(Operation.Kind.PATCH, key, "{\"weight\": 1}"))
+                    .getFirst()
+                    .version()
+                    .counter();
+        } while (reached < counter);
+        assertThat(reached).isEqualTo(counter);
     }
 
     @ParameterizedTest

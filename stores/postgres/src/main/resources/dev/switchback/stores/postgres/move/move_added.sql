@@ -90,7 +90,8 @@ BEGIN
         UNION ALL
         SELECT ROW(${keyOfK})::${code}.key, jsonb_array_elements(a.rows) || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM ${move}.added t WHERE ${versionMatches} OFFSET 0) a
-        WHERE a.counter = coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0)
+        WHERE ARRAY[a.epoch, a.counter]
+              = coalesce((SELECT ARRAY[t.epoch, t.counter] FROM ${state}.versions t WHERE ${versionMatches}), '{0, 0}')
            OR a.amendment = ${code}.amendment() AND (SELECT reconciling FROM ${move}.links WHERE link = _link)) found
       GROUP BY key);
   END IF;
@@ -247,7 +248,9 @@ BEGIN
     RETURN;
   END IF;
   _dropped := ARRAY(${droppedColumns});
-  FOR _sent IN SELECT key, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
+  FOR _sent IN
+    SELECT key, epoch, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key)
+  LOOP
     _kept := '[]';
     FOR _row IN SELECT ${code}.without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
@@ -257,7 +260,8 @@ BEGIN
         INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
       END IF;
     END LOOP;
-    INSERT INTO ${move}.added SELECT (_sent.key).*, _sent.counter, ${code}.amendment(), _kept WHERE _kept <> '[]';
+    INSERT INTO ${move}.added
+    SELECT (_sent.key).*, _sent.epoch, _sent.counter, ${code}.amendment(), _kept WHERE _kept <> '[]';
   END LOOP;
 END $switchback$;
 
@@ -290,7 +294,8 @@ BEGIN
   FOR _kept IN SELECT * FROM (${addedBetween}) t LOOP
     k := ROW(${keyOfKept});
     CONTINUE WHEN _kept.amendment <> ${code}.amendment() OR NOT ${code}.is_served(k);
-    SELECT counter = _kept.counter INTO _unwritten FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE;
+    SELECT (epoch, counter) = (_kept.epoch, _kept.counter) INTO _unwritten
+    FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE;
     IF (SELECT bool_and(${code}.put_added(r, coalesce(_unwritten, _kept.counter = 0)))
         FROM ${code}.without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
       DELETE FROM ${move}.added t WHERE ${versionMatches};
