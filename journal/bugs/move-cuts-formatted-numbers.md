@@ -40,3 +40,20 @@ value: along foreign keys and inheritance, and within a trigger to each variable
 
 The owning table's rule, that any function of the value counts, was not extended to children: most of their triggers look the parent up by that
 value, and would all have been refused. There only a known cut counts. A cut in a table that stays behind, or inside a function that a child's trigger calls, is still missed.
+
+## By any way at all
+Each fix had followed the value one step further, and three ways were still open: a table that stays, a child with no foreign key, and a function that is given a variable.
+No reading of the catalog closes them all, since the application may carry the value there.
+
+| Option | Verdict |
+|---|---|
+| End the cause: a block with as many digits as the present values | No width could then be passed. But a sequence at 9,000 would leave the old store 250 ids for the whole move, and then fail valid inserts. Not built. |
+| Small blocks that agents renew, with the stores taking turns | The only design with no jump. A bulk insert can outrun any renewal, and a restored store must learn of every lease. Not built. |
+| Fit the block under the narrowest width in the database, unasked | An unrelated `% 10000` would cap the old store. Not built. |
+| Ask about every fixed width in the database, and follow nothing | Taken. |
+
+`fixed_widths` reads every function, generated column and view for the forms that only a number gets: `lpad`, a picture of digits, zeros put in front, and a remainder by a power of ten.
+A width counts if the sequence has not outgrown it and its block would. Code that is known to work on another sequence's values is left out, or one invoice number would bring a question for each sequence of a whole database.
+Five cases of `MovedBehaviourTest.aFixedWidthIsAskedAboutHoweverTheNumberGetsThere` failed before.
+
+Off the followed ways these are still missed: a width under 4 or one that is computed, other cuts of text such as `left`, and code that cuts two sequences' values of which only one can be followed. So is all that the application formats itself.

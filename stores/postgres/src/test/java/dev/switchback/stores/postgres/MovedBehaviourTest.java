@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Defaults and triggers that could do something else in a move's new store, though they are copied exactly. */
 class MovedBehaviourTest {
+    private static final String NUMBERED = "ALTER TABLE things ALTER id SET DEFAULT nextval('counter');";
     private static final String TRIGGER = """
             CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
             CREATE TRIGGER fill BEFORE INSERT ON things FOR EACH ROW EXECUTE FUNCTION fill(%s)""";
@@ -85,6 +86,33 @@ class MovedBehaviourTest {
             })
     void aChildThatOnlyLooksItsParentUpCutsNothing(String lookUp) throws SQLException {
         try (PlanningRig rig = withChild(lookUp)) {
+            assertThatCode(rig::plan).doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            notes.shown ! CREATE TABLE notes (thing integer REFERENCES things, shown text GENERATED ALWAYS AS (lpad(thing::text, 6, '0')) STORED)
+            notes.shown ! CREATE TABLE notes (thing integer, shown integer GENERATED ALWAYS AS (thing % 100000) STORED)
+            padded(     ! CREATE FUNCTION padded(n bigint) RETURNS text LANGUAGE sql AS $$ SELECT right('000000' || n, 6) $$
+            padded(     ! CREATE FUNCTION padded(n bigint) RETURNS text RETURN to_char(abs(n), 'FM0000000')
+            labels      ! CREATE VIEW labels AS SELECT lpad(coalesce(id, 0)::text, 8, '0') FROM things
+            """)
+    void aFixedWidthIsAskedAboutHoweverTheNumberGetsThere(String named, String code) throws SQLException {
+        try (PlanningRig rig = rig(NUMBERED + code)) {
+            assertThatThrownBy(rig::plan).hasMessageContainingAll(named, "public.counter MAXVALUE");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE bills (id serial, shown text GENERATED ALWAYS AS (lpad(id::text, 6, '0')) STORED)",
+                "CREATE FUNCTION padded(n bigint) RETURNS text RETURN lpad(n::text, 12, '0') || to_char(n, 'FM9990.00')",
+                "SELECT setval('counter', 10000); CREATE FUNCTION padded(n bigint) RETURNS text RETURN lpad(n::text, 4, '0')"
+            })
+    void butNotOneThatIsAnotherSequencesOrWideEnoughOrOutgrown(String code) throws SQLException {
+        try (PlanningRig rig = rig(NUMBERED + code)) {
             assertThatCode(rig::plan).doesNotThrowAnyException();
         }
     }

@@ -55,7 +55,7 @@ public record SequenceBlock(
                 .filter(width -> width.holds() < max)
                 .min(Comparator.comparingLong(SequenceState.Width::holds));
         long limit = Math.max(0, narrowest.map(SequenceState.Width::holds).orElse(max));
-        long gap = Math.min((limit - top) / 4, Math.max(USUAL_GAP, top));
+        long gap = gap(top, limit);
         boolean interleaved = first.increment() == states.size();
         long step = interleaved ? 1 : first.increment();
         if (Math.min(gap, (limit - taken) / 4) / first.increment() / newShards < FEWEST_VALUES) {
@@ -90,6 +90,16 @@ public record SequenceBlock(
                 inRanges
                         ? new MoveSchema.Sequence(name, highestPosition(states), limit, false, start)
                         : new MoveSchema.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
+    }
+
+    /** The furthest that this sequence could jump. */
+    public static long latestStart(SequenceState state) {
+        long top = Math.max(state.span().top(), state.taken());
+        return top + gap(top, state.options().max());
+    }
+
+    private static long gap(long top, long limit) {
+        return Math.min((limit - top) / 4, Math.max(USUAL_GAP, top));
     }
 
     /** Whether the old shards' values differ modulo the increment, so that they stay apart when all of them jump. */

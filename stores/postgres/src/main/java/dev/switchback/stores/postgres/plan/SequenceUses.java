@@ -2,12 +2,17 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A move's sequences jump, and the others stay behind. Where the catalog does not prove that harmless, the owner must say so. */
 record SequenceUses(Session session, Refusals refusals) {
@@ -18,29 +23,57 @@ record SequenceUses(Session session, Refusals refusals) {
 
     /** Before the block is chosen, so a limit of the sequence's own will do too. */
     void requireRoom(String sequence, long max, Predicate<String> moves) {
+        require(sequence, max, () -> computed(sequence, moves), limiting(sequence));
+    }
+
+    /** In the old store, where the values also reach what stays. */
+    void requireRoomEverywhere(SequenceState state, Predicate<String> moves) {
+        String sequence = state.name();
         require(
                 sequence,
-                max,
-                moves,
-                "on each old shard, run ALTER SEQUENCE " + sequence + " MAXVALUE with the highest number that works");
+                state.options().max(),
+                () -> Stream.concat(computed(sequence, moves), fixedWidths(state)),
+                limiting(sequence));
     }
 
     void requireRoomInBlock(String sequence, long max, Predicate<String> hasChanged) {
-        require(sequence, max, hasChanged, "undo that until contract");
+        require(sequence, max, () -> computed(sequence, hasChanged), "undo that until contract");
     }
 
-    private void require(String sequence, long max, Predicate<String> counts, String otherWay) {
+    private static String limiting(String sequence) {
+        return "on each old shard, run ALTER SEQUENCE " + sequence + " MAXVALUE with the highest number that works";
+    }
+
+    /** Code that is known to work on some sequence's values is left to that sequence's own uses. */
+    private Stream<String> fixedWidths(SequenceState state) {
+        List<String> cuts = new ArrayList<>(session.texts(
+                new SqlTemplate().render("plan/sequences#fixed_widths"),
+                state.next(),
+                SequenceBlock.latestStart(state)));
+        if (cuts.isEmpty()) {
+            return Stream.empty();
+        }
+        List<String> own = computed(state.name(), _ -> true).toList();
+        Iterator<String> others =
+                session.texts(new SqlTemplate().render("plan/sequences#all")).iterator();
+        while (!own.containsAll(cuts) && others.hasNext()) {
+            computed(others.next(), _ -> true).filter(use -> !own.contains(use)).forEach(cuts::remove);
+        }
+        return cuts.stream();
+    }
+
+    private Stream<String> computed(String sequence, Predicate<String> counts) {
+        return session.records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence).stream()
+                .filter(use -> counts.test(use.holder()))
+                .map(Use::label);
+    }
+
+    private void require(String sequence, long max, Supplier<Stream<String>> found, String otherWay) {
         Declaration declaration = new Declaration("SEQUENCE " + sequence, "any value will do");
         if (!NO_LIMIT.contains(max) || isDeclared(sequence, declaration)) {
             return;
         }
-        List<String> uses =
-                session
-                        .records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence)
-                        .stream()
-                        .filter(use -> counts.test(use.holder()))
-                        .map(Use::label)
-                        .toList();
+        List<String> uses = found.get().distinct().toList();
         if (!uses.isEmpty()) {
             refusals.add(
                     Declaration.CODE,

@@ -103,6 +103,32 @@ FROM found, pg_identify_object(class, id, part) named,
      pg_identify_object(class, CASE WHEN part > 0 THEN coalesce(pg_partition_root(id), id) ELSE id END, 0) holder
 ORDER BY 1, 2
 
+-- name: fixed_widths
+-- All code in the database that gives some number a width which this sequence has not outgrown, and its block would.
+-- The value is not followed there, since it can come by any way, also through the application.
+WITH code(class, id, part, text) AS (
+  SELECT tableoid, oid, 0, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384
+  UNION ALL
+  SELECT 'pg_class'::regclass, adrelid, adnum, pg_get_expr(adbin, adrelid)
+  FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> ''
+  UNION ALL
+  SELECT tableoid, oid, 0, pg_get_viewdef(oid) FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')),
+cuts AS MATERIALIZED (
+  SELECT class, id, part, coalesce(m[1]::integer, length(m[2]), length(m[3]), length(m[4])) AS digits
+  FROM code, regexp_matches(text,
+    $re$(?ix) \mlpad"?\s*\( (?:[^;(),] | \( (?:[^;()] | \( (?:[^;()] | \([^;()]*\))* \))* \))* , \s*(\d\d?)\M
+            | ,\s*'(?:fm)?([09]+)'(?:::text)?\s*\)
+            | '(0+)'(?:::text)?\s*\|\|
+            | (?:% | \mmod\s*\((?:[^;(),] | \([^;()]*\))*,) \s*\(?1(0+)\M$re$, 'g') m
+  WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e')))
+SELECT DISTINCT named.identity
+FROM cuts, pg_identify_object(class, id, part) named, (SELECT ?::numeric, ?::numeric) sequence(top, block)
+WHERE digits >= 4 AND 10::numeric ^ least(digits, 20) BETWEEN top + 1 AND block AND named.schema !~ '^switchback'
+ORDER BY 1
+
+-- name: all
+SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't'
+
 -- name: called
 -- Those in this schema that may have been drawn from, though nothing in the database uses or names them.
 SELECT format('%I.%I', schemaname, sequencename) FROM pg_sequences JOIN pg_namespace n ON nspname = schemaname
