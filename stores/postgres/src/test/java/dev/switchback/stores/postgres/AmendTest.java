@@ -10,11 +10,13 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -415,7 +417,6 @@ class AmendTest {
         }
     }
 
-    /** The second release noted only the columns and the rules, as {@code sealed}. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void norWhereAPlanTakesEveryColumn(int format) throws SQLException {
@@ -425,10 +426,7 @@ class AmendTest {
             rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
                     {"create": "CREATE TABLE tasks (id integer PRIMARY KEY, tries integer)", "tables": {"tasks": {"record_key": ["id"]}},
                      "record": "SELECT t.* FROM tasks t WHERE t::text <> ')'"}""")));
-            String asTheSecondRelease = Names.of(Fixtures.DATASET).template().fill("""
-                    COMMENT ON SCHEMA ${code} IS '{"format": 2}'; ALTER TABLE ${code}.agreed RENAME TO noted_facts;
-                    CREATE VIEW ${code}.sealed AS SELECT holder AS relation, kind, name FROM ${code}.noted_facts;""");
-            rig.database.alter((format == 2 ? asTheSecondRelease : AS_THE_THIRD_RELEASE) + """
+            rig.database.alter(asRelease(format) + """
                     ALTER TABLE jobs ADD note text NOT NULL DEFAULT '', ADD CONSTRAINT few CHECK (tries < 99);
                     ALTER TABLE tasks ADD note text NOT NULL DEFAULT ''; UPDATE tasks SET note = 'kept' WHERE id = 1""");
 
@@ -444,10 +442,10 @@ class AmendTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"label, title", "id, number"})
-    void norWhereAColumnWasRenamed(String was, String now) throws SQLException {
+    @CsvSource({"3, label, title", "3, id, number", "2, label, title"})
+    void norWhereAColumnWasRenamed(int format, String was, String now) throws SQLException {
         try (Rig rig = replacingBoxes()) {
-            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes RENAME %s TO %s".formatted(was, now));
+            rig.database.alter(asRelease(format) + "ALTER TABLE boxes RENAME %s TO %s".formatted(was, now));
 
             assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
@@ -477,6 +475,76 @@ class AmendTest {
             assertThat(rig.patch("1", "{\"parts\": " + parts + "}").record()).contains(parts);
             rig.database.alter("ALTER TABLE " + undoing);
             assertThat(rig.get("1").record()).contains(parts);
+        }
+    }
+
+    /** The last two leave no note of the earlier key: any of several may have served, and a shared table's change is agreed. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2 | PRIMARY KEY (box, n)                | ALTER TABLE parts ALTER size TYPE bigint
+            3 | UNIQUE (box, n), UNIQUE (box, size) | ALTER TABLE parts ALTER size TYPE bigint
+            3 | PRIMARY KEY (box, n)                |""")
+    void norWhereOnlyTheEarlierFunctionsTellWhichKeyServed(int format, String keys, @Nullable String change)
+            throws SQLException {
+        String parts = "[{\"n\":1,\"size\":9},{\"n\":2,\"size\":3}]";
+        try (Rig rig = new Rig("""
+                CREATE TABLE boxes (id integer PRIMARY KEY, weight integer); INSERT INTO boxes VALUES (1, 1);
+                CREATE TABLE parts (box integer NOT NULL, n integer NOT NULL, size integer NOT NULL, CONSTRAINT served %s)""".formatted(keys), Json.MAPPER.readTree(TABLES)).adopt()) {
+            rig.migrate(change != null ? rig.draft(change) : Fixtures.plan(Json.MAPPER.readTree("""
+                    {"create": "CREATE TABLE weights (id integer PRIMARY KEY, weight integer)",
+                     "keep": ["boxes", "parts"], "drop_at_contract": ["boxes.weight"],
+                     "tables": {"weights": {"record_key": ["id"], "rows": "SELECT id, weight FROM record"}},
+                     "record": "SELECT b.id, w.weight FROM boxes b LEFT JOIN weights w USING (id)"}""")));
+            rig.database.alter(asRelease(format) + "ALTER TABLE parts DROP CONSTRAINT served");
+            rig.mirror();
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
+
+            assertThat(rig.patch("1", "{\"parts\": " + parts + "}").record()).contains(parts);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2 | CREATE TABLE crates () INHERITS (boxes)                               | DROP TABLE crates
+            3 | CREATE TABLE crates () INHERITS (boxes)                               | DROP TABLE crates
+            3 | ALTER TABLE parts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY | ALTER TABLE parts DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY""")
+    void norWhereRowsMayBeHiddenFromUs(int format, String change, String undoing) throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(asRelease(format) + change);
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
+
+            assertThat(rig.mirror().faults().toString()).contains("blind spots");
+            rig.database.alter(undoing);
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void norWhereAMovingTableHasGainedAChild() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter(AS_THE_THIRD_RELEASE + "CREATE TABLE crates () INHERITS (boxes)");
+
+            rig.awaitUntil(() -> formatOf(rig.old) == CodeVersion.FORMAT);
+
+            assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("blind spots");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE crates () INHERITS (boxes)      | uses inheritance
+            ALTER TABLE parts DROP CONSTRAINT parts_pkey | has no primary key""")
+    void norWhereATableThatIsNotMigratingCouldNoLongerBeAdopted(String change, String flaw) throws SQLException {
+        try (Rig rig = new Rig(BOXES, Json.MAPPER.readTree(TABLES)).adopt()) {
+            PostgresShard shard = new PostgresShard(rig.datasetShard());
+            rig.database.alter(AS_THE_THIRD_RELEASE + change);
+
+            shard.apply(rig.orders(), Rig.PATIENT);
+
+            assertThat(formatOf(rig.database)).isEqualTo(CodeVersion.FORMAT);
+            assertThatThrownBy(() -> shard.apply(rig.orders(), Rig.PATIENT)).hasMessageContaining(flaw);
         }
     }
 
@@ -511,6 +579,15 @@ class AmendTest {
                     .hasMessageContaining("switchback");
             assertThat(formatOf(rig.discard().database)).isEqualTo(CodeVersion.FORMAT);
         }
+    }
+
+    /** The second release noted only the columns and the rules, as {@code sealed}. */
+    private static String asRelease(int format) {
+        return format != 2
+                ? AS_THE_THIRD_RELEASE
+                : Names.of(Fixtures.DATASET).template().fill("""
+                COMMENT ON SCHEMA ${code} IS '{"format": 2}'; ALTER TABLE ${code}.agreed RENAME TO noted_facts;
+                CREATE VIEW ${code}.sealed AS SELECT holder AS relation, kind, name, definition AS type FROM ${code}.noted_facts;""");
     }
 
     private static int formatOf(Database shard) {

@@ -17,6 +17,10 @@ import java.util.Optional;
 public record AgreedTables(List<Table> tables, List<DropTarget> unseen, Map<Long, String> queries) {
     private static final String SETTING = "switchback.agreed_tables";
 
+    public static AgreedTables of(List<Table> tables) {
+        return new AgreedTables(tables, List.of(), Map.of());
+    }
+
     public void set(Session session) {
         session.texts("SELECT set_config(?, ?, true)", SETTING, Json.text(this));
     }

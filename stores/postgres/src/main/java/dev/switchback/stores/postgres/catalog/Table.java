@@ -166,17 +166,50 @@ public record Table(
         List<Column> staying = columns.stream()
                 .filter(column -> !doomed.contains(new DropTarget(name, column.name())))
                 .toList();
+        return with(unsupported, staying, indexes);
+    }
+
+    /** For functions that must go on serving it. */
+    public Table tolerated() {
+        return with(null, columns, indexes);
+    }
+
+    /** As it was when these columns told its rows apart, if it still has them. The first {@code keyParts} hold the record's key. */
+    public Table identifiedBy(List<String> identity, int keyParts) {
+        List<String> key = identity.subList(0, keyParts);
+        boolean holds = identity.equals(key)
+                ? isUniqueInEachPartitionOn(key)
+                : !isUniqueOn(key)
+                        && indexes.stream()
+                                .filter(Index::key)
+                                .limit(1)
+                                .anyMatch(own -> Stream.concat(key.stream(), own.columns().stream())
+                                        .distinct()
+                                        .toList()
+                                        .equals(identity));
+        if (holds || !names(columns).containsAll(identity)) {
+            return this;
+        }
+        Stream<Index> others = indexes.stream().map(index -> new Index(index.columns(), false, false));
+        return with(
+                unsupported,
+                columns,
+                Stream.concat(Stream.of(new Index(identity, true, true)), others)
+                        .toList());
+    }
+
+    private Table with(@Nullable Flaw flaw, List<Column> otherColumns, List<Index> otherIndexes) {
         return new Table(
                 name,
                 schema,
                 shortName,
-                unsupported,
+                flaw,
                 rowSecurity,
                 partitioned,
                 partitions,
                 partitionColumns,
-                staying,
-                indexes,
+                otherColumns,
+                otherIndexes,
                 foreignKeys,
                 deferredConstraints,
                 triggers,

@@ -10,6 +10,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
@@ -27,6 +28,7 @@ import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.codegen.capture.TriggerCode;
 import dev.switchback.stores.postgres.codegen.capture.UnnotedWrites;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.codegen.drift.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -219,6 +221,12 @@ public final class Installer {
                     && (session.isTrue("SELECT " + template.render("shard/shard#outdated"))
                             || CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease()
                             || new Spellings(session, datasetShard.names()).haveChanged())) {
+                // An upgrade waits for no change to be undone. The next turn follows it, or tells why it cannot.
+                List<Table> asServed =
+                        CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease()
+                                ? new ServedTables(session, datasetShard, installed).differing(table -> table)
+                                : List.of();
+                AgreedTables.of(asServed).set(session);
                 Blueprint blueprint = Blueprint.single(
                         session,
                         Keys.installed(session, datasetShard.names(), datasetShard.slicing()),
@@ -233,6 +241,9 @@ public final class Installer {
                         .atContract()
                         .statements(datasetShard.names());
                 code.prepare(session, blueprint);
+                if (!asServed.isEmpty()) {
+                    Facts.inherit(session, code.names());
+                }
                 datasetShard.commitSwap(
                         session,
                         blueprint.tableNames(),

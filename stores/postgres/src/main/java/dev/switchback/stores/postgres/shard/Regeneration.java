@@ -126,16 +126,19 @@ public record Regeneration(
         // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
         session.execute("LOCK TABLE " + String.join(", ", tables) + " IN SHARE UPDATE EXCLUSIVE MODE");
         String renames = "";
+        ServedTables served = new ServedTables(session, datasetShard, installed);
         if (!amending
                 && session.isTrue(datasetShard.names().template().render("codegen/drift/amend#shape_changed"))
                 && !isRespelled(session)) {
             Unamended unamended = new Unamended(session, datasetShard.names(), old, next);
             renames = unamended.takeBackRenames(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
-            Optional<AgreedTables> agreed = unamended.agreedTables();
+            Optional<AgreedTables> agreed = unamended.agreedTables(served);
             if (agreed.isEmpty()) {
                 return;
             }
             agreed.get().set(session);
+        } else if (!amending) {
+            AgreedTables.of(served.differing(table -> table)).set(session);
         }
         Blueprint blueprint = blueprint(session, installed);
         Changes.Found changes = amending ? covered(changes(session, installed), blueprint) : null;

@@ -43,11 +43,8 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
         if (!canBeLeftOut()) {
             return "";
         }
-        List<Changes.Column> renamed = new ArrayList<>();
-        if (Facts.areKept(session, names)) {
-            renamed.addAll(
-                    session.records(names.template().render("shard/changes#renamed_columns"), Changes.Column.class));
-        }
+        List<Changes.Column> renamed =
+                new ArrayList<>(session.records(render("renamed_columns"), Changes.Column.class));
         addedColumns().stream()
                 .filter(this::isNamed)
                 .forEach(added -> renamed.add(
@@ -78,13 +75,14 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     }
 
     /** Empty if the tables have changed in a way that new functions could not leave out. */
-    Optional<AgreedTables> agreedTables() {
+    Optional<AgreedTables> agreedTables(ServedTables served) {
         if (!canBeLeftOut()) {
             return Optional.empty();
         }
         List<DropTarget> added = addedColumns();
+        List<String> changed = Facts.areKept(session, names) ? session.texts(render("with_changed_traits")) : List.of();
         return Optional.of(new AgreedTables(
-                Facts.areKept(session, names) ? rekeyedTables() : List.of(),
+                served.differing(table -> changed.contains(table.name()) ? withAgreedColumns(table) : table),
                 added,
                 Stream.of(old, next)
                         .filter(layout -> !added.isEmpty() && takesEveryColumn(layout))
@@ -92,9 +90,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     }
 
     private boolean canBeLeftOut() {
-        return new Changes(session, names).areKnown()
-                && !session.isTrue(
-                        render(Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping"));
+        return new Changes(session, names).areKnown() && !session.isTrue(render("alter_the_mapping"));
     }
 
     private List<DropTarget> addedColumns() {
@@ -105,19 +101,17 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
                         .toList();
     }
 
-    private List<Table> rekeyedTables() {
-        return session.texts(render("rekeyed_tables")).stream()
-                .map(name -> session.texts(render("table_as_agreed"), Json.text(Table.require(session, name))))
-                .map(json -> Json.read(json.getFirst(), Table.class))
-                .toList();
+    private Table withAgreedColumns(Table present) {
+        return Json.read(
+                session.texts(render("table_as_agreed"), Json.text(present)).getFirst(), Table.class);
     }
 
     private String render(String section) {
-        SqlTemplate template = names.template()
-                .with("renamed", names.template().render("shard/changes#renamed_columns"))
-                .with("ofAColumn", names.template().render("codegen/drift/facts#of_a_column"));
-        return template.with("rekeyed", template.render("shard/changes#rekeyed_tables"))
-                .with("agreedKeys", template.render("shard/changes#agreed_keys"))
+        SqlTemplate base = names.template();
+        SqlTemplate template = base.with(
+                "notedColumns",
+                base.render("shard/changes#" + (Facts.areKept(session, names) ? "agreed_columns" : "sealed_columns")));
+        return template.with("renamed", template.render("shard/changes#renamed_columns"))
                 .render("shard/changes#" + section);
     }
 

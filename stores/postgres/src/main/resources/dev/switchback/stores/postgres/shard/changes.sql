@@ -61,41 +61,19 @@ SELECT holder, kind, name, root, was, now, make, unmake, unsettled,
 FROM ${code}.redefined WHERE was IS NULL AND NOT with_holder AND kind IN (${rules}) ORDER BY 1, 2, 3
 
 -- name: alter_the_mapping
--- Whether a table has changed so that functions cannot be made as for what it was. A rename does not count, since an
--- upgrade takes that back for a moment. Nothing tells which of several keys served where none was the primary one.
-WITH renamed AS MATERIALIZED (${renamed})
-SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL AND (relation, was) NOT IN (SELECT relation, was FROM renamed))
-    OR EXISTS (SELECT FROM ${code}.redefined WHERE kind = 'blind spots')
-    OR EXISTS (SELECT FROM (${agreedKeys}) k
-               WHERE holder IN (${rekeyed}) GROUP BY holder HAVING count(DISTINCT columns) > 1 AND NOT bool_or(is_primary))
+-- Whether a column has gone or has another type, which only a CASCADE that took our view of its table can have done.
+SELECT EXISTS (SELECT FROM ${code}.changed_columns
+               WHERE was IS NOT NULL AND (relation, was) NOT IN (SELECT relation, was FROM (${renamed}) renamed))
 
--- name: rekeyed_tables
--- Those where something has changed that decides which rows and columns a layout stores.
-WITH renamed AS MATERIALIZED (${renamed})
-SELECT DISTINCT holder FROM ${code}.redefined d
-WHERE holder = root AND (kind IN ('expression of', 'identity of', 'NOT NULL on') AND was IS NOT NULL
-                         OR kind IN ('constraint', 'index') AND (concat(was, now) ~ 'PRIMARY KEY' OR was LIKE 'UNIQUE%'))
-  AND NOT EXISTS (SELECT FROM renamed r WHERE r.relation = d.holder AND (d.name = r.was AND d.kind IN (${ofAColumn})
-                  OR d.now = replace(d.was, quote_ident(r.was), quote_ident(r.now))))
-
--- name: agreed_keys
--- The first pattern takes a list with no expression in it, and the second each word of that.
-SELECT a.holder, a.definition LIKE 'PRIMARY%' AS is_primary, k.columns
-FROM ${code}.agreed a, LATERAL (
-  SELECT array_agg(c.name ORDER BY w.place), bool_and(n.name IS NOT NULL)
-  FROM regexp_matches(substring(a.definition FROM '^[^(]*\(((?:"[^"]*"|[^()"])*)\)'), '(?:"[^"]*")+|[^, ]+', 'g')
-       WITH ORDINALITY w(word, place)
-  JOIN ${code}.agreed c ON (c.holder, c.kind, quote_ident(c.name)) = (a.holder, 'column', w.word[1])
-  LEFT JOIN ${code}.agreed n ON (n.holder, n.kind, n.name) = (a.holder, 'NOT NULL on', c.name)) k(columns, never_null)
-WHERE a.kind IN ('constraint', 'index') AND a.definition ~ '^(PRIMARY KEY|UNIQUE)' AND a.definition !~ ' WHERE '
-  AND k.never_null
+-- name: with_changed_traits
+-- The tables where something has changed that decides which columns a layout stores, and how.
+SELECT DISTINCT holder FROM ${code}.redefined
+WHERE holder = root AND kind IN ('expression of', 'identity of', 'NOT NULL on') AND was IS NOT NULL
+  AND (holder, name) NOT IN (SELECT relation, was FROM (${renamed}) renamed)
 
 -- name: table_as_agreed
 -- Takes and gives what catalog.sql tells of a table.
 SELECT t || jsonb_build_object(
-  'indexes', ARRAY(SELECT jsonb_build_object('columns', columns, 'key', true, 'primary', is_primary)
-                   FROM (${agreedKeys}) k WHERE holder = t ->> 'name' ORDER BY is_primary DESC)
-          || ARRAY(SELECT jsonb_array_elements(t -> 'indexes') || '{"key": false, "primary": false}'),
   'columns', ARRAY(
     SELECT c || (SELECT jsonb_build_object('not_null', bool_or(kind = 'NOT NULL on'),
                                            'generated', bool_or(kind = 'expression of'),
@@ -106,14 +84,17 @@ SELECT t || jsonb_build_object(
 FROM (SELECT ?::jsonb) given(t)
 
 -- name: renamed_columns
-SELECT c.relation, c.was, c.now FROM ${code}.changed_columns c
-JOIN ${code}.agreed a ON (a.holder, a.kind, a.name, a.definition) = (c.relation, 'column', c.was, c.type) WHERE c.now <> c.was
+SELECT relation, was, now FROM ${code}.changed_columns WHERE now <> was AND (relation, was, type) IN (${notedColumns})
 
--- name: alter_the_sealed_mapping
--- The same for functions of format 2. They note only columns and added rules, so a change that is neither cannot be told.
-SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)
-    OR EXISTS (SELECT FROM ${code}.added_rules JOIN pg_constraint ON (conrelid, conname, contype) = (to_regclass(relation), name, 'p'))
-    OR NOT EXISTS (SELECT FROM ${code}.changed_columns UNION ALL SELECT FROM ${code}.added_rules)
+-- name: agreed_columns
+SELECT holder, name, definition FROM ${code}.agreed WHERE kind = 'column'
+
+-- name: sealed_columns
+-- The same for functions of format 2.
+SELECT relation, name, type FROM ${code}.sealed WHERE kind = 'column'
+
+-- name: function_texts
+SELECT prosrc FROM pg_proc WHERE pronamespace = ${codeName}::regnamespace AND strpos(prosrc, ' h USING (') > 0
 
 -- name: view_of_layout
 -- Each store of a move has only its own layout, as the old one.

@@ -63,11 +63,15 @@ public record Facts(Blueprint blueprint) {
 
     /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
     public static void inherit(Session session, Names names) {
-        if (session.hasRelation(names.oldCode() + ".agreed")) {
-            session.execute(withKinds(names.template()).render("codegen/drift/facts#inherit"));
-        } else if (session.hasRelation(names.oldCode() + ".sealed")) {
-            session.execute(names.template().render("codegen/drift/facts#inherit_sealed"));
+        SqlTemplate template = withKinds(names.template()).with("hidesRows", Table.HIDES_ROWS);
+        String earlier = "NULL";
+        if (session.hasRelation(template.fill("${oldCode}.agreed"))) {
+            session.execute(template.render("codegen/drift/facts#inherit"));
+            earlier = template.render("codegen/drift/facts#earlier_definition");
+        } else if (session.hasRelation(template.fill("${oldCode}.sealed"))) {
+            session.execute(template.render("codegen/drift/facts#inherit_sealed"));
         }
+        session.execute(template.with("earlier", earlier).render("codegen/drift/facts#keep_blind_spots"));
     }
 
     /** The statements that make the functions, and take the present definitions as agreed. */

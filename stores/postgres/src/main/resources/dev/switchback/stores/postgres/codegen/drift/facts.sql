@@ -266,6 +266,15 @@ WHERE kind NOT IN ('column', 'blind spots') AND NOT EXISTS (SELECT FROM ${code}.
   AND NOT (kind = 'setting of' AND name LIKE '%: pg\_attver');
 INSERT INTO ${code}.carried TABLE ${oldCode}.carried;
 
+-- name: keep_blind_spots
+-- Only an upgrade makes functions for a table that hides rows from us, and that agrees to nothing.
+UPDATE ${code}.agreed a SET definition = coalesce(${earlier}, '')
+FROM pg_class m
+WHERE a.kind = 'blind spots' AND m.oid = to_regclass(a.holder) AND (a.definition LIKE 'inherits%' OR ${hidesRows});
+
+-- name: earlier_definition
+(SELECT definition FROM ${oldCode}.agreed WHERE (holder, kind) = (a.holder, a.kind))
+
 -- name: inherit_sealed
 -- From functions of format 2, which know only which rules were added. A new column's NOT NULL goes with the column.
 DELETE FROM ${code}.agreed WHERE (holder, kind, name) IN (TABLE ${oldCode}.added_rules)
