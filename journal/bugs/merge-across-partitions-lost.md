@@ -31,7 +31,7 @@ An upsert deletes nothing, so it pays one look at a setting for each row. An `UP
 
 ## A writer can change the setting
 A role that cleared it in the middle of its own `MERGE` hid the row. Now a statement that may be a `MERGE` fails with `55000` if its entry is gone at its end, or says that it is a plain `UPDATE`
-(`MovedRowsTest.aStatementThatSpoilsOurSettingFails`). A writer that clears the setting and also puts it back within the statement still hides its row, until verification names it: `merge-forges-our-setting`.
+(`MovedRowsTest.aStatementThatSpoilsOurSettingFails`). A writer that cleared the setting and also put it back within the statement still hid its row (`merge-forges-our-setting`).
 
 | Against that | Verdict |
 |---|---|
@@ -39,6 +39,17 @@ A role that cleared it in the middle of its own `MERGE` hid the row. Now a state
 | A sequence's `currval`, or a count of scans | Neither rolls back, so a failed update reads as a forgery. `DISCARD SEQUENCES` also clears the first. |
 | A table that only we may write | Every inserted or deleted row would read it, which makes SERIALIZABLE writers conflict. |
 | A signed entry | It can be put back as it was. |
+| An advisory lock of the transaction, which a writer can take and never release | We cannot release it either, and only `pg_locks` shows it, at about 400 µs. Not built. |
+| Queue a row trigger as a witness, which fails the statement if the entry has come back | A trigger on the writer's own temporary table, set off by a `WITH`, can put it back after the witness has fired. Not built. |
+| Capture by row all that a possible `MERGE` inserts or deletes | It needs no state, but each honest bulk upsert would pay for the forger. |
+| Capture by row what a possible `MERGE` deletes, and the one row that arrives next | Taken. |
+
+The first four all looked for state that outlasts the writer's code. None has to: the server runs no expression of the writer's between the delete and the insert of a move.
+So the delete decides from the text and the call stack alone, and its note only has to last until the insert. A needless note has one row captured twice.
+
+A real `DELETE` now pays for a row trigger if its text has the word `merge` or `execute`, or a function in SQL runs it. That was not measured.
+A forged move is mirrored as the delete and the insert that the server made of it, and not as a change of key, since an honest `DELETE` and `INSERT` look the same and must not be refused.
+So it sets off any `ON DELETE` action of a key to the other layout. `MovedRowsTest.aWriterThatClearsOurSettingAndPutsItBackHidesNothing` failed in all four of its forms before.
 
 ## Test
 `WriteFormsTest` draws 25 forms of write, bare or inside a trigger, a block or another statement, on a plain, a partitioned and a twice partitioned table. It runs them with one layout and on

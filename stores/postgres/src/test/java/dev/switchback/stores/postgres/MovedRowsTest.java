@@ -40,6 +40,28 @@ class MovedRowsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s",
+                "DO $$BEGIN %s; END$$",
+                "PREPARE shift AS %s; EXECUTE shift",
+                "CREATE FUNCTION pg_temp.shift() RETURNS void LANGUAGE sql AS $$%s$$; SELECT pg_temp.shift()"
+            })
+    void aWriterThatClearsOurSettingAndPutsItBackHidesNothing(String around) throws SQLException {
+        String merge = """
+                MERGE INTO items USING (VALUES (1), (2)) v(i) ON id = i WHEN MATCHED AND CASE id
+                  WHEN 1 THEN set_config('app.kept', current_setting(%1$s), true) || set_config(%1$s, '', true) IS NOT NULL
+                  ELSE set_config(%1$s, current_setting('app.kept'), true) IS NULL END
+                THEN UPDATE SET id = -1""".formatted(Names.of(Fixtures.DATASET).setting("updating"));
+        try (Migrating run =
+                Way.MOVE.adopt(SCHEMA + "; DROP TRIGGER discard ON discarded", "{dataset: {items: [id]}, to: {}}")) {
+            run.old().write(around.formatted(merge));
+            assertThat(run.old().texts("SELECT k1 FROM switchback_things.versions WHERE counter > 0"))
+                    .containsExactlyInAnyOrder("1", "-1");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"''", "replace(current_setting(%1$s), '>', ' plain>')"})
     void aStatementThatSpoilsOurSettingFails(String value) throws SQLException {
         String spoils = ("set_config(%1$s, " + value + ", true) IS NOT NULL")

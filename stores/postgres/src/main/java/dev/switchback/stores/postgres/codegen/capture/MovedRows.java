@@ -23,9 +23,9 @@ public record MovedRows(Blueprint blueprint) {
 
     /** The statement triggers that {@link #byRow} relies on. */
     String following(MappedTable table) {
-        String notStoring = new TrustCode(blueprint.keys().names()).notStoring();
         return ofPartitioned(
                 table,
+                "follow_update",
                 Sql.join(
                         "",
                         List.of("before", "after"),
@@ -34,31 +34,48 @@ public record MovedRows(Blueprint blueprint) {
                                 "switchback_updating_" + when,
                                 when + " UPDATE",
                                 Triggers.STATEMENT,
-                                notStoring,
+                                template().get("notStoring"),
                                 "follow_update()")));
     }
 
     /** A trigger that calls the function for each row that leaves a partition, or for each that arrives. */
     String byRow(MappedTable table, String prefix, TriggerEvent event, String function) {
-        SqlTemplate template = template().with("table", table.name()).with("tableName", Sql.literal(table.name()));
-        return ofPartitioned(
-                table,
-                Triggers.create(
-                        template,
-                        prefix + "moved_" + event.word(),
-                        "AFTER " + event,
-                        Triggers.ROW,
-                        template.render(TEMPLATES + (event == TriggerEvent.DELETE ? "leaves" : "arrives")),
-                        function + "()"));
+        return ofPartitioned(table, "follow_update", rowTrigger(table, prefix, "", event, function));
     }
 
-    private String ofPartitioned(MappedTable table, String triggers) {
+    /** The triggers that call the function for the moves which {@link #byRow}'s were not told of. */
+    String ofStrays(MappedTable table, String function) {
+        return ofPartitioned(
+                table,
+                "is_stray",
+                Sql.join("", EVENTS, event -> rowTrigger(table, "switchback_", "stray_", event, function)));
+    }
+
+    private String rowTrigger(MappedTable table, String prefix, String kind, TriggerEvent event, String function) {
+        SqlTemplate template = template().with("table", table.name()).with("tableName", Sql.literal(table.name()));
+        return Triggers.create(
+                template,
+                prefix + "moved_" + kind + event.word(),
+                "AFTER " + event,
+                Triggers.ROW,
+                template.render(TEMPLATES + kind + (event == TriggerEvent.DELETE ? "leaves" : "arrives")),
+                function + "()");
+    }
+
+    private String ofPartitioned(MappedTable table, String neededFunction, String triggers) {
         return table.table().partitioned()
-                ? template().with("triggers", Sql.literal(triggers)).render(TEMPLATES + "if_known") + "\n"
+                ? template()
+                                .with("needed", neededFunction)
+                                .with("triggers", Sql.literal(triggers))
+                                .render(TEMPLATES + "if_known")
+                        + "\n"
                 : "";
     }
 
     private SqlTemplate template() {
-        return blueprint.template().with("updating", blueprint.keys().names().setting("updating"));
+        return blueprint
+                .template()
+                .with("updating", blueprint.keys().names().setting("updating"))
+                .with("notStoring", new TrustCode(blueprint.keys().names()).notStoring());
     }
 }

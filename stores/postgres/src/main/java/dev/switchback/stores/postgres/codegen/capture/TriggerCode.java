@@ -165,6 +165,7 @@ public final class TriggerCode {
                 ? direct
                 : direct
                         + moved.following(table)
+                        + moved.ofStrays(table, ofRow)
                         + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
     }
 

@@ -75,9 +75,12 @@ final class WrittenCode {
         return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");
     }
 
-    /** No trigger has seen the statement of a lone row begin, so that counts as naming its table. */
     private String ending() {
-        return template.with("named", byRow ? "true" : template.fill("${code}.end_statement(TG_RELID, TG_OP)"))
+        return template.with(
+                        "named",
+                        byRow
+                                ? template.render(TEMPLATES + "row_is_named")
+                                : template.fill("${code}.end_statement(TG_RELID, TG_OP)"))
                 .render(TEMPLATES + "ending");
     }
 

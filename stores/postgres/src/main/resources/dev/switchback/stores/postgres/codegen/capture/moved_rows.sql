@@ -8,6 +8,10 @@
 -- The setting ${updating} has an entry for each such statement, the innermost first: its table, its depth among
 -- triggers, and whether a row has left, or else that it is a plain UPDATE, which needs no row triggers.
 -- Any other statement fails if its entry is gone at its end.
+--
+-- A writer can take the entry away and put it back. So a row that leaves with none, in a statement that may be a MERGE,
+-- is a stray: it is captured all the same, and so is the next row that arrives. The server runs none of the writer's
+-- expressions between the two halves of a move.
 
 -- name: functions
 CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -57,6 +61,42 @@ BEGIN
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${code}.may_be_moving TO PUBLIC;
 
+-- Judged by the innermost statement's text, which no setting changes. A function in SQL shows none, and leaves doubt.
+-- No statement begins after "at", where the stack names PL/pgSQL's EXECUTE. IMMUTABLE has it asked once for a statement.
+CREATE FUNCTION ${code}.may_be_merge() RETURNS boolean LANGUAGE plpgsql IMMUTABLE
+SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _callers text;
+BEGIN
+  GET DIAGNOSTICS _callers = PG_CONTEXT;
+  RETURN (CASE WHEN strpos(_callers, chr(10)) = 0 THEN current_query()
+               WHEN starts_with(split_part(_callers, chr(10), 2), 'SQL statement "') THEN _callers END
+          COLLATE "C" ~* '[[:<:]](merge|(?<! at )execute)[[:>:]]') IS NOT FALSE AND current_query() IS NOT NULL;
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_stray(_table regclass, _leaves boolean) RETURNS boolean LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _entries text := concat(current_setting(${updating}, true));
+  _entry text := format('<%s %s', pg_partition_root(_table)::oid, pg_trigger_depth() + 1);
+  _stray text := _entry || ' stray>';
+  _is_stray boolean := CASE WHEN _leaves THEN strpos(_entries, _entry || ' left>') = 0
+                            ELSE strpos(_entries, _stray) > 0 END;
+BEGIN
+  IF _is_stray THEN
+    _entries := set_config(${updating}, concat(replace(_entries, _stray, ''), CASE WHEN _leaves THEN _stray END), true);
+  END IF;
+  RETURN _is_stray;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${code}.may_be_merge, ${code}.is_stray TO PUBLIC;
+
+-- name: stray_leaves
+${code}.may_be_merge() AND ${notStoring} AND ${code}.is_stray(${tableName}, true)
+
+-- name: stray_arrives
+pg_catalog.strpos(pg_catalog.current_setting(${updating}, true), 'stray') OPERATOR(pg_catalog.>) 0
+AND ${code}.is_stray(${tableName}, false)
+
 -- name: leaves
 pg_catalog.current_setting(${updating}, true) OPERATOR(pg_catalog.<>) '' AND ${code}.may_be_moving(${tableName}, true)
 
@@ -67,7 +107,7 @@ AND ${code}.may_be_moving(${tableName}, false)
 -- name: if_known
 -- The triggers may be armed again while the functions are still an earlier release's.
 DO $switchback$ BEGIN
-  IF to_regproc(${codeName} || '.follow_update') IS NOT NULL THEN
+  IF to_regproc(${codeName} || '.${needed}') IS NOT NULL THEN
     EXECUTE ${triggers};
   END IF;
 END $switchback$;

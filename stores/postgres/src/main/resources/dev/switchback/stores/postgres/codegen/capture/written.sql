@@ -94,6 +94,12 @@ ${statements}
   _named := ${named};
   _alone := concat(current_setting(${underWay}, true), current_setting(${lastNote}, true)) = '';
 
+-- name: row_is_named
+-- No trigger has seen the statement of a lone row begin, so that counts as naming its table. But a cascade's rows may
+-- be taken for strays (moved_rows.sql).
+TG_NAME <> 'switchback_moved_stray_delete'
+    OR strpos(concat(current_setting(${underWay}, true)), concat(TG_OP, pg_trigger_depth() + 1, ')')) = 0
+
 -- name: mirror
     IF _side IN ('new', 'action') THEN
       _ignored := ${code}.new_layout_written(_keys, _mirror => _alone);
