@@ -13,6 +13,7 @@ import picocli.CommandLine;
             PortScenario.class,
             ReindexScenario.class,
             CostScenario.class,
+            RetypeScenario.class,
             OverloadScenario.class,
             WindowScenario.class,
             PeakScenario.class,

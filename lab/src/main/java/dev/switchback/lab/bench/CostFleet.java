@@ -161,7 +161,8 @@ final class CostFleet {
         }
     }
 
-    void command(String... arguments) {
+    /** Gives what it printed. */
+    String command(String... arguments) {
         List<String> words = new ArrayList<>(List.of(arguments));
         words.addAll(List.of("--dir", rig.fleetFolder().toString()));
         StringWriter output = new StringWriter();
@@ -172,6 +173,7 @@ final class CostFleet {
         if (exitCode != 0) {
             throw new IllegalStateException("`switchback %s` failed:%n%s".formatted(String.join(" ", words), output));
         }
+        return output.toString();
     }
 
     private static int runIn(Path checkout, List<String> words, PrintWriter output) {
@@ -188,7 +190,7 @@ final class CostFleet {
     }
 
     /** The copy is not what is measured, so it need spare nobody. */
-    private void start(String plan) {
+    void start(String plan) {
         command("start", plan, "--off", "--wait");
     }
 

@@ -65,6 +65,11 @@ public record Pgbench(Process process) implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        return transactions();
+    }
+
+    /** Waits for its end, and gives how many it made. */
+    public long transactions() {
         String report = report();
         Matcher count = PROCESSED.matcher(report);
         if (!count.find()) {
