@@ -7,11 +7,11 @@ SELECT to_regnamespace(?) IS NOT NULL AS state, to_regclass(?) IS NOT NULL AS fa
 -- name: due
 SELECT format, (
 ${neighbours}
-) AS neighbours, (
+) AS rights, (
 ${partitions}
 ) AS partitions, (SELECT to_json(z) FROM (
 ${zone}
-) z) AS zone, ${shelf} AS shelf, ${restored} AS restored, ${overhauled} AS overhauled, (
+) z) AS zone, ${shelf} AS deferred_drops, ${restored} AS restored, ${overhauled} AS overhauled, (
 ${cascadeStop}
 ) AS cascade_stop FROM ${state}.state
 
