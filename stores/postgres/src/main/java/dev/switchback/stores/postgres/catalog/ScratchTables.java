@@ -26,7 +26,8 @@ public final class ScratchTables {
                 .anyMatch(table -> sql.contains((table.schema() + "." + table.shortName()).toLowerCase(Locale.ROOT)))) {
             return false;
         }
-        session.execute("CREATE SCHEMA " + schema + ";"
+        // Nobody else ever sees the schema, and a plan can hand a table only to a role that may create in it.
+        session.execute("CREATE SCHEMA %1$s; GRANT ALL ON SCHEMA %1$s TO PUBLIC;".formatted(schema)
                 + Sql.lines(
                         tables,
                         table -> "CREATE TABLE " + nameOf(table, schema) + " (LIKE " + table.name()

@@ -91,6 +91,7 @@ public record Expansion(
         CatalogChange created = create(session, lock, staging.around(plan.create()));
         whenCreated.run();
         staging.dress();
+        Heirs.dress(session, old, plan, doomed);
         Refusals refusals = new Refusals();
 
         List<ForeignKey> heldBack = new ArrayList<>();
