@@ -279,7 +279,7 @@ exec_cli() {
   case ${1:-} in
     controller | router) ;;
     # A thread that wakes for one request finds little in the processor's caches, and huge pages make that cheaper.
-    agent) flags=("${STEADY_CODE[@]}" -XX:+UseTransparentHugePages) ;;
+    agent | serve) flags=("${STEADY_CODE[@]}" -XX:+UseTransparentHugePages) ;;
     # A command that ends in a second is quicker without the optimising compiler and a parallel collector.
     *) flags=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
   esac

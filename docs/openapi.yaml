@@ -512,16 +512,27 @@ components:
         sql: {$ref: "#/components/schemas/Texts"}
     DraftRequest:
       type: object
-      required: [dataset, alter]
-      properties: {dataset: {type: string}, alter: {type: string}}
+      required: [alter]
+      properties: {dataset: {type: string}, alter: {type: string}, store: {type: string}}
     Draft:
       type: object
       required: [store, keep, create, tables]
       properties:
         store: {type: string}
         keep: {$ref: "#/components/schemas/Texts"}
+        drop_at_contract: {$ref: "#/components/schemas/Texts"}
         create: {type: string}
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        record: {type: [string, "null"]}
+        found:
+          description: The dataset, if the request named none. Unless it is adopted, adopt it before the plan is started.
+          type: [object, "null"]
+          required: [dataset, adopted, alter, notes]
+          properties:
+            dataset: {$ref: "#/components/schemas/Dataset"}
+            adopted: {type: boolean}
+            alter: {type: string}
+            notes: {$ref: "#/components/schemas/Texts"}
     MisfitsRequest:
       type: object
       required: [plan, look_ahead]

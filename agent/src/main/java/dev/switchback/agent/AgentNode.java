@@ -101,6 +101,7 @@ public final class AgentNode implements AutoCloseable {
         answer(router, Misfits.OfPlan.PATH, Misfits.OfPlan.class, driver::misfits);
         answer(router, Misfits.Noted.PATH, Misfits.Noted.class, driver::misfits);
         answer(router, PlanDraft.Question.PATH, PlanDraft.Question.class, driver::draft);
+        answer(router, PlanDraft.Search.PATH, PlanDraft.Search.class, driver::find);
     }
 
     /** For a controller's question about the stores, which may take long. */

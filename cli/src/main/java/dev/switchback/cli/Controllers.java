@@ -193,7 +193,10 @@ final class Controllers {
         }
         String list = addresses.stream().map(URI::toString).collect(Collectors.joining(", "));
         return new ProblemException(
-                503, last.code(), "no controller answers at " + list + "; 'switchback up' restarts a local fleet");
+                503,
+                last.code(),
+                "no controller answers at " + list
+                        + "; 'switchback up' restarts a local fleet, and 'switchback serve' a lone process");
     }
 
     private static String segment(String name) {

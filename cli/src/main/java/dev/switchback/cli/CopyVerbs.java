@@ -4,9 +4,11 @@ import dev.switchback.cli.files.AnyPlanFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.DatasetSpec;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,13 @@ final class CopyVerbs {
 
     @CommandLine.Command(name = "start", description = "Expand, backfill and verify a plan, or attach its store again.")
     static final class Start extends MigrationVerb {
-        @Parameters(paramLabel = "FILE", description = "The plan file.")
-        private Path file;
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The plan file.")
+        private @Nullable Path file;
+
+        @Mixin
+        private AlterOptions alter;
+
+        private AlterOptions.@Nullable Drafted drafted;
 
         @Mixin
         private ThrottleOptions throttle;
@@ -35,12 +42,35 @@ final class CopyVerbs {
         @Override
         Command command() {
             Throttle limits = throttle.overDefault();
+            if (alter.areGiven(this) == (file != null)) {
+                throw misuse("give either a plan FILE, or --alter");
+            }
+            if (file == null) {
+                drafted = alter.draft(this, null);
+                migration = drafted.plan().migration();
+                return new Command.Start(drafted.plan(), limits, paused, null);
+            }
             AnyPlanFile read = AnyPlanFile.read(file);
             migration = read.migration();
             return switch (read) {
                 case PlanFile tables -> new Command.Start(tables.plan(), limits, paused, toSend(tables.store()));
                 case IndexPlanFile index -> new Command.StartIndex(index.plan(), limits, paused, toSend(index.store()));
             };
+        }
+
+        @Override
+        CommandReply commit(Command command) {
+            if (drafted != null) {
+                drafted.adopt(this);
+            }
+            return super.commit(command);
+        }
+
+        /** No gate of the start can be asked before the adoption. */
+        @Override
+        CommandReply rehearse(Command command) {
+            DatasetSpec toAdopt = drafted == null ? null : drafted.toAdopt();
+            return super.rehearse(toAdopt == null ? command : new Command.Adopt(toAdopt, null));
         }
 
         @Override

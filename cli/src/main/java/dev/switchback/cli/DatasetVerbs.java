@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.Waiting.Sighting;
 import dev.switchback.cli.files.DatasetFile;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
@@ -19,6 +20,20 @@ import picocli.CommandLine.Parameters;
 final class DatasetVerbs {
     private DatasetVerbs() {}
 
+    static Sighting<Optional<DatasetStatus>> look(Verb verb, String dataset) {
+        Optional<DatasetStatus> now = verb.controllers().dataset(dataset);
+        return new Sighting<>(
+                now,
+                now.filter(DatasetStatus::busy).isPresent(),
+                dataset,
+                now.map(StatusText::progress).orElse(""));
+    }
+
+    static DatasetStatus stillAdopted(String dataset, Optional<DatasetStatus> status) {
+        return status.orElseThrow(() ->
+                ProblemException.refused("released", dataset + " was released in the meantime", "adopt it again"));
+    }
+
     /** A verb that waits for a dataset, which leaves the cluster's list once it is released. */
     abstract static class DatasetVerb extends ChangingVerb {
         @Override
@@ -27,14 +42,7 @@ final class DatasetVerbs {
         }
 
         final Optional<DatasetStatus> watch(Receipt receipt, String dataset) {
-            return watch(receipt, () -> {
-                Optional<DatasetStatus> now = controllers().dataset(dataset);
-                return new Sighting<>(
-                        now,
-                        now.filter(DatasetStatus::busy).isPresent(),
-                        dataset,
-                        now.map(StatusText::progress).orElse(""));
-            });
+            return watch(receipt, () -> look(this, dataset));
         }
     }
 
@@ -57,9 +65,7 @@ final class DatasetVerbs {
 
         @Override
         ExitCode follow(Receipt receipt) {
-            DatasetStatus status = watch(receipt, dataset)
-                    .orElseThrow(() -> ProblemException.refused(
-                            "released", dataset + " was released in the meantime", "adopt it again"));
+            DatasetStatus status = stillAdopted(dataset, watch(receipt, dataset));
             output().result(() -> StatusText.dataset(status), receipt, status);
             if (hasFurtherTables) {
                 output().note(

@@ -1,13 +1,15 @@
 package dev.switchback.cli;
 
-import dev.switchback.protocol.operator.PlanDraft;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A draft as a plan file. */
 final class DraftText {
@@ -27,37 +29,56 @@ final class DraftText {
             "constraint",
             "create",
             "on",
+            "by",
+            "range",
+            "into",
             "public");
     private static final int WORDS_IN_A_NAME = 4;
 
     private DraftText() {}
 
-    static String of(PlanDraft.Request request, PlanDraft draft) {
+    static String of(Plan plan) {
         StringBuilder text = new StringBuilder()
-                .append("migration: " + scalar(migrationName(request)) + "\n")
-                .append("dataset: " + scalar(request.dataset()) + "\n")
-                .append("reversible_for: 14d\n")
+                .append("migration: " + scalar(plan.migration()) + "\n")
+                .append("dataset: " + scalar(plan.dataset()) + "\n")
+                .append("reversible_for: " + exactly(plan.reversibleFor()) + "\n")
                 .append("to:\n")
-                .append("  store: " + scalar(draft.store()) + "\n");
-        if (!draft.keep().isEmpty()) {
-            text.append("  keep: " + list(draft.keep()) + "\n");
+                .append("  store: " + scalar(plan.store()) + "\n");
+        if (!plan.keep().isEmpty()) {
+            text.append("  keep: " + list(plan.keep()) + "\n");
         }
-        text.append("  create: |\n").append(draft.create().indent(4)).append("  tables:");
-        for (TableSpec table : draft.tables()) {
-            text.append("\n    " + scalar(table.name()) + ": {record_key: " + list(table.recordKey()) + "}");
+        if (!plan.dropAtContract().isEmpty()) {
+            text.append("  drop_at_contract: " + list(plan.dropAtContract()) + "\n");
         }
-        return text.toString();
+        text.append(block("create", plan.create()).indent(2)).append("  tables:\n");
+        for (TableSpec table : plan.tables()) {
+            String key = "record_key: " + list(table.recordKey());
+            text.append("    " + scalar(table.name()) + ":")
+                    .append(
+                            table.rows() == null
+                                    ? " {" + key + "}\n"
+                                    : "\n" + (key + "\n" + block("rows", table.rows())).indent(6));
+        }
+        return text.append(block("record", plan.record()).indent(2)).toString().stripTrailing();
+    }
+
+    private static String block(String field, @Nullable String sql) {
+        return sql == null ? "" : field + ": |\n" + sql.indent(2);
+    }
+
+    private static String exactly(Duration window) {
+        return window.equals(Duration.ofDays(window.toDays())) ? window.toDays() + "d" : window.toSeconds() + "s";
     }
 
     /** Such as {@code orders-id-bigint}. */
-    private static String migrationName(PlanDraft.Request request) {
-        String name = WORD.matcher(request.alter().toLowerCase(Locale.ROOT))
+    static String migrationName(String dataset, String alter) {
+        String name = WORD.matcher(alter.toLowerCase(Locale.ROOT))
                 .results()
                 .map(MatchResult::group)
                 .filter(word -> !NOT_IN_A_NAME.contains(word))
                 .limit(WORDS_IN_A_NAME)
                 .collect(Collectors.joining("-"));
-        return name.isEmpty() ? "alter-" + request.dataset() : name;
+        return name.isEmpty() ? "alter-" + dataset : name;
     }
 
     static String list(List<String> names) {

@@ -4,6 +4,7 @@ import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
+import dev.switchback.fleet.LoneProcess;
 import dev.switchback.protocol.ProblemException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,12 +27,16 @@ final class FleetVerbs {
         @Option(names = "--wait", description = "Has no effect, because this command always waits.")
         boolean wait;
 
+        Optional<Path> folder() {
+            return root().dir();
+        }
+
         final Path dir() {
-            return root().dir().orElseThrow(() -> misuse("name the fleet's folder with --dir"));
+            return folder().orElseThrow(() -> misuse("name the fleet's folder with --dir"));
         }
 
         final List<String> running() {
-            return Fleet.spec(dir()).isEmpty()
+            return Fleet.spec(dir()).isEmpty() && !LoneProcess.isIn(dir())
                     ? List.of()
                     : Fleet.info(dir()).processes().stream()
                             .map(FleetProcess::name)
@@ -132,8 +137,13 @@ final class FleetVerbs {
         }
     }
 
-    @CommandLine.Command(name = "down", description = "Stop a local fleet. Its data stays in the folder.")
+    @CommandLine.Command(name = "down", description = "Stop a local fleet, or 'serve'. Its data stays in the folder.")
     static final class Down extends FleetVerb {
+        @Override
+        Optional<Path> folder() {
+            return root().dirInUse();
+        }
+
         @Override
         ExitCode run() {
             List<String> running = running();

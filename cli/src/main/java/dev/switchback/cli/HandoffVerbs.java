@@ -1,11 +1,16 @@
 package dev.switchback.cli;
 
+import dev.switchback.core.state.Receipt;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.MigrationStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +103,9 @@ final class HandoffVerbs {
 
     @CommandLine.Command(name = "contract", description = "Drop the old layout for good, and wait until it is gone.")
     static final class Contract extends MigrationVerb.Named {
+        private static final Set<String> ENDED_BY_APPROVING =
+                Set.of("not_verified_since_cutover", "verdict_void", "not_approved", "router_unconfirmed");
+
         @Option(
                 names = {"-y", "--yes"},
                 description = "Skip the question. No flag skips a gate.")
@@ -109,8 +117,14 @@ final class HandoffVerbs {
                         "Once contract waits only for the old store or index: give up on that, because the store is gone.")
         private boolean leaveOldStore;
 
+        @Option(names = "--approve", description = "Run verify and approve first, as yourself.")
+        private boolean approve;
+
         @Override
         Command command() {
+            if (approve && (leaveOldStore || dryRun)) {
+                throw misuse("--approve cannot go with --leave-old-store or --dry-run");
+            }
             return leaveOldStore ? new Command.LeaveOldStore(name) : new Command.Contract(name);
         }
 
@@ -122,6 +136,9 @@ final class HandoffVerbs {
         /** The dry run puts a refusal before the question, and spares it where nothing is left to drop. */
         @Override
         CommandReply commit(Command command) {
+            if (approve && lacksOnlyApproval(command)) {
+                verifyAndApprove();
+            }
             if (!yes && !leaveOldStore) {
                 CommandReply rehearsal = controllers().send(command, true);
                 if (!rehearsal.changed()) {
@@ -130,6 +147,29 @@ final class HandoffVerbs {
                 askForTheName();
             }
             return super.commit(command);
+        }
+
+        /** Any other refusal is passed on at once, since a verification may take hours. */
+        private boolean lacksOnlyApproval(Command contract) {
+            try {
+                rehearse(contract);
+                return false;
+            } catch (ProblemException refusal) {
+                List<Blocker> all = refusal.problem().blockers();
+                List<Blocker> others = all.stream()
+                        .filter(each -> !ENDED_BY_APPROVING.contains(each.code()))
+                        .toList();
+                if (all.isEmpty() || !others.isEmpty()) {
+                    throw all.isEmpty() ? refusal : new ProblemException(Problem.refused(others));
+                }
+                return true;
+            }
+        }
+
+        private void verifyAndApprove() {
+            CommandReply begun = controllers().send(new Command.Verify(name), false);
+            watch(new Receipt(begun.changed(), false, begun.message(), begun.epoch()), this::look);
+            output().note(controllers().send(new Command.Approve(name), false).message());
         }
 
         private void askForTheName() {

@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.Waiting.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
@@ -32,12 +33,14 @@ abstract class MigrationVerb extends ChangingVerb {
 
     @Override
     final ExitCode follow(Receipt receipt) {
-        MigrationStatus status = watch(receipt, () -> {
-            MigrationStatus now = controllers().status(migration());
-            return new Sighting<>(now, now.busy(), now.phase().name(), StatusText.line(now));
-        });
+        MigrationStatus status = watch(receipt, this::look);
         output().result(() -> StatusText.migration(status), receipt, status);
         return judge(status);
+    }
+
+    final Sighting<MigrationStatus> look() {
+        MigrationStatus now = controllers().status(migration());
+        return new Sighting<>(now, now.busy(), now.phase().name(), StatusText.line(now));
     }
 
     static boolean isBlockedBy(MigrationStatus status, String... codes) {

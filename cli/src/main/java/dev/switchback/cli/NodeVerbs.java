@@ -22,8 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -31,7 +29,7 @@ import picocli.CommandLine.Option;
 final class NodeVerbs {
     private NodeVerbs() {}
 
-    /** Starts a node, and closes it on SIGTERM or SIGINT or, inside another program, when interrupted. */
+    /** The options that every kind of node takes. */
     abstract static class NodeVerb extends Verb {
         private final String role;
         private final int defaultPort;
@@ -63,7 +61,7 @@ final class NodeVerbs {
 
         @Override
         final ExitCode run() {
-            Logger log = LoggerFactory.getLogger(role);
+
             Switchback.Cluster cluster = root().cluster();
             URI url = root().nodeUrl(Objects.requireNonNullElse(listen, "127.0.0.1:" + defaultPort));
             NodeTls tls = tlsOptions.read(
@@ -78,38 +76,12 @@ final class NodeVerbs {
                     cluster.token(),
                     secondToken == null ? null : Switchback.readToken(secondToken),
                     tls);
-            AutoCloseable node = started(config);
-            Thread closer = new Thread(() -> close(node, log), "shutdown");
-            Runtime.getRuntime().addShutdownHook(closer);
-            output().result(() -> config + " is running", Map.of("name", name, "role", role, "url", url));
-            log.info("{} started", config);
-            try {
-                Thread.currentThread().join();
-            } catch (InterruptedException _) {
-                Runtime.getRuntime().removeShutdownHook(closer);
-                close(node, log);
-                Thread.currentThread().interrupt();
+            try (RunningNodes nodes = new RunningNodes()) {
+                nodes.start(role, config, () -> start(config));
+                output().result(() -> config + " is running", Map.of("name", name, "role", role, "url", url));
+                nodes.runUntilStopped();
             }
             return ExitCode.DONE;
-        }
-
-        private AutoCloseable started(NodeConfig config) {
-            try {
-                return start(config);
-            } catch (CommandLine.ParameterException | ProblemException explained) {
-                throw explained;
-            } catch (Exception failure) {
-                throw new IllegalStateException("cannot start " + config, failure);
-            }
-        }
-
-        private void close(AutoCloseable node, Logger log) {
-            try {
-                node.close();
-                log.info("{} stopped", name);
-            } catch (Exception failure) {
-                log.error("{} did not stop cleanly", name, failure);
-            }
         }
     }
 

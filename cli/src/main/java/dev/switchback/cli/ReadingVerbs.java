@@ -6,7 +6,6 @@ import dev.switchback.cli.files.PlanFile;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.MoveDraft;
-import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.spec.Naming;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The verbs that change nothing. */
+/** The verbs that change nothing, but that a draft adopts its tables. */
 final class ReadingVerbs {
     private ReadingVerbs() {}
 
@@ -30,11 +29,8 @@ final class ReadingVerbs {
         @Parameters(paramLabel = "FILE", arity = "0..1", description = "The plan file.")
         private @Nullable Path planFile;
 
-        @Option(
-                names = "--alter",
-                paramLabel = "SQL",
-                description = "Print a plan that does what this ALTER TABLE would.")
-        private @Nullable String alter;
+        @CommandLine.Mixin
+        private AlterOptions alter;
 
         @Option(
                 names = "--dataset",
@@ -71,18 +67,18 @@ final class ReadingVerbs {
         @Override
         ExitCode run() {
             if (move != null || to != null || !tables.isEmpty()) {
-                if (move == null || to == null || planFile != null || alter != null) {
+                if (move == null || to == null || planFile != null || alter.areGiven(this)) {
                     throw misuse("give both --move and --to, with no FILE or --alter");
                 }
                 return draft(new MoveFiles(Path.of(""), nameOfGroup(to), move, to, tables));
             }
-            if (planFile != null && alter == null && dataset == null) {
+            if (planFile != null && !alter.areGiven(this) && dataset == null) {
                 return preview(planFile);
             }
-            if (planFile == null && alter != null && dataset != null) {
-                return draft(new PlanDraft.Request(dataset, alter));
+            if (planFile == null && alter.areGiven(this)) {
+                return print(alter.draft(this, dataset));
             }
-            throw misuse("give either a plan FILE, or --dataset and --alter");
+            throw misuse("give either a plan FILE, or --alter");
         }
 
         private String nameOfGroup(String store) {
@@ -107,8 +103,9 @@ final class ReadingVerbs {
             return ExitCode.DONE;
         }
 
-        private ExitCode draft(PlanDraft.Request request) {
-            String text = DraftText.of(request, controllers().draft(request));
+        private ExitCode print(AlterOptions.Drafted drafted) {
+            drafted.adopt(this);
+            String text = DraftText.of(drafted.plan());
             output().data(() -> text, Map.of("plan", text));
             return ExitCode.DONE;
         }

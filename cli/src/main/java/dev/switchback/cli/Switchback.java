@@ -2,6 +2,7 @@ package dev.switchback.cli;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.fleet.LoneProcess;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Trust;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
         versionProvider = ReleaseVersion.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            Serve.class,
             FleetVerbs.Up.class,
             FleetVerbs.Down.class,
             DefiningVerbs.Store.class,
@@ -90,7 +92,7 @@ final class Switchback {
             names = "--dir",
             paramLabel = "DIR",
             scope = ScopeType.INHERIT,
-            description = "A local fleet's folder (SWITCHBACK_DIR).")
+            description = "The folder of a local fleet, or of 'serve' (SWITCHBACK_DIR).")
     private @Nullable Path dir;
 
     @Option(
@@ -155,6 +157,22 @@ final class Switchback {
         return surroundings.file(dir, "SWITCHBACK_DIR");
     }
 
+    /** Where {@code serve} keeps its files unless it is told. */
+    Optional<Path> homeDir() {
+        return surroundings.variable("HOME").map(home -> Path.of(home, ".switchback"));
+    }
+
+    /** As if it had been given as a flag, and no other cluster had been named. */
+    void useDir(Path folder) {
+        dir = folder;
+        controllers = null;
+        tokenFile = null;
+    }
+
+    Optional<Path> dirInUse() {
+        return dir().or(() -> homeDir().filter(LoneProcess::isIn));
+    }
+
     Optional<Path> authorities() {
         return surroundings.file(authorities, "SWITCHBACK_TLS_CA");
     }
@@ -179,8 +197,8 @@ final class Switchback {
             addresses = addresses.or(() -> surroundings.variable("SWITCHBACK_CONTROLLERS"));
         }
         if (addresses.isEmpty()) {
-            FleetInfo fleet = Fleet.info(
-                    dir().orElseThrow(() -> misuse("name the cluster with --dir, or --controllers and --token-file")));
+            FleetInfo fleet = Fleet.info(dirInUse()
+                    .orElseThrow(() -> misuse("name the cluster with --dir, or --controllers and --token-file")));
             return new Cluster(
                     fleet.controllers().stream().map(URI::create).toList(),
                     readToken(token.orElse(Path.of(fleet.tokenFile()))));

@@ -5,13 +5,13 @@ import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.migration.Detaches;
 import dev.switchback.core.migration.MoveDrafts;
+import dev.switchback.core.migration.PlanDrafts;
 import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.core.status.Details;
 import dev.switchback.core.status.Statuses;
 import dev.switchback.node.NodeServer;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
@@ -144,15 +144,12 @@ final class OperatorApi {
     }
 
     private PlanDraft draft(PlanDraft.Request request) {
-        Dataset dataset = quorum.read(null).datasets().get(request.dataset());
-        if (dataset == null) {
-            throw new ProblemException(404, "no_such_dataset", "there is no dataset named " + request.dataset());
+        State state = quorum.read(null);
+        if (request.dataset() != null) {
+            return inspector.draft(PlanDrafts.question(state, request.dataset(), request.alter()));
         }
-        if (dataset.migration() != null) {
-            throw ProblemException.refused(
-                    "migrating", dataset.name() + " is being migrated", "draft the next plan once that has ended");
-        }
-        return inspector.draft(new PlanDraft.Question(dataset.store(), dataset.layout(), request));
+        PlanDraft.Found found = inspector.find(PlanDrafts.search(state, request));
+        return inspector.draft(PlanDrafts.question(state, found)).of(found);
     }
 
     /** A busy status will be asked for again. One that ends a wait is worth a fresh look at the stores. */

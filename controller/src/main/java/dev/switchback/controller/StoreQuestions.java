@@ -71,6 +71,10 @@ final class StoreQuestions {
         return ask(Inspection.OfPlan.PATH, plan, PlanPreview.class);
     }
 
+    PlanDraft.Found find(PlanDraft.Search search) {
+        return ask(PlanDraft.Search.PATH, search, PlanDraft.Found.class);
+    }
+
     PlanDraft draft(PlanDraft.Question question) {
         return ask(PlanDraft.Question.PATH, question, PlanDraft.class);
     }

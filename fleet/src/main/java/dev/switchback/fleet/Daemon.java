@@ -41,8 +41,12 @@ record Daemon(long pid, String birth) {
                 .start()
                 .pid();
         Daemon daemon = of(pid);
-        Files.writeString(folder.pidFile(name), daemon.pid + "\n" + daemon.birth + "\n");
+        daemon.recordAs(folder, name);
         return daemon;
+    }
+
+    void recordAs(Folder folder, String name) throws IOException {
+        Files.writeString(folder.pidFile(name), pid + "\n" + birth + "\n");
     }
 
     static Daemon of(long pid) {

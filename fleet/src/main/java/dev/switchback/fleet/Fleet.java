@@ -53,7 +53,8 @@ public final class Fleet {
     }
 
     public static FleetInfo info(Path dir) {
-        return in(dir, folder -> describe(folder, folder.read()));
+        return in(
+                dir, folder -> LoneProcess.isIn(dir) ? LoneProcess.describe(folder) : describe(folder, folder.read()));
     }
 
     /** Like {@link FleetInfo#stores}, for the superuser. Switchback itself never needs these. */
@@ -64,7 +65,9 @@ public final class Fleet {
     /** Stops every process, and keeps the data. A folder without a fleet has nothing to stop. */
     public static void down(Path dir) {
         in(dir, folder -> {
-            if (folder.hasFleet()) {
+            if (LoneProcess.isIn(dir)) {
+                LoneProcess.stop(folder);
+            } else if (folder.hasFleet()) {
                 try (var _ = folder.lock()) {
                     new Shutdown(folder, folder.read()).run();
                 }

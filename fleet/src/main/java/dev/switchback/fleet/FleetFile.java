@@ -101,7 +101,7 @@ record FleetFile(
         }
     }
 
-    private static String secret() {
+    static String secret() {
         byte[] bytes = new byte[24];
         RANDOM.nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);

@@ -95,16 +95,20 @@ record Folder(Path root) {
             throw new ProblemException(
                     404, "no_fleet", root + " holds no fleet; start one with 'switchback up --dir " + root + "'");
         }
+        return read(fleetFile(), FleetFile.FORMAT, FleetFile.class);
+    }
+
+    static <T> T read(Path file, int format, Class<T> type) throws IOException {
         try {
-            JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(fleetFile()));
-            if (json.path("format").asInt(0) != FleetFile.FORMAT) {
-                throw unreadable("has format '" + json.path("format") + "', and this release reads only format "
-                        + FleetFile.FORMAT);
+            JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+            if (json.path("format").asInt(0) != format) {
+                throw unreadable(
+                        file, "has format '" + json.path("format") + "', and this release reads only format " + format);
             }
-            return Json.MAPPER.treeToValue(json, FleetFile.class);
+            return Json.MAPPER.treeToValue(json, type);
         } catch (JacksonException damaged) {
             // Jackson's message may quote the file, which holds secrets.
-            throw unreadable("is damaged");
+            throw unreadable(file, "is damaged");
         }
     }
 
@@ -135,7 +139,7 @@ record Folder(Path root) {
     }
 
     /** All or nothing, with the mode 600 that a temporary file is born with. */
-    private static void writePrivately(Path file, String text) throws IOException {
+    static void writePrivately(Path file, String text) throws IOException {
         Path partial = Files.createTempFile(file.getParent(), ".partial", "");
         Files.writeString(partial, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
@@ -149,7 +153,7 @@ record Folder(Path root) {
         return root.resolve("fleet.json");
     }
 
-    private ProblemException unreadable(String why) {
-        return new ProblemException(400, "bad_fleet_file", fleetFile() + " " + why);
+    private static ProblemException unreadable(Path file, String why) {
+        return new ProblemException(400, "bad_fleet_file", file + " " + why);
     }
 }

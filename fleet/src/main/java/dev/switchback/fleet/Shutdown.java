@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** Stops a fleet's processes: politely, then by force. */
 final class Shutdown {
-    private static final Duration GRACE = Duration.ofSeconds(20);
+    static final Duration GRACE = Duration.ofSeconds(20);
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Folder folder;

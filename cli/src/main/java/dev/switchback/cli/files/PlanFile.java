@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param store present where the file defines the store that it moves to, and does not just name it
  */
 public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements AnyPlanFile {
-    private static final Duration DEFAULT_WINDOW = Duration.ofDays(14);
+    public static final Duration DEFAULT_WINDOW = Duration.ofDays(14);
 
     @Override
     public String migration() {

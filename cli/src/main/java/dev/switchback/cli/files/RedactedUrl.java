@@ -1,8 +1,11 @@
 package dev.switchback.cli.files;
 
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +47,43 @@ public record RedactedUrl(String url, boolean hadPassword) {
                         + parts.group("server")
                         + (kept.isEmpty() ? "" : "?" + String.join("&", kept)),
                 parts.group("password") != null || kept.size() < parameters.size());
+    }
+
+    /** The lines of a pgpass file that give a URL's password to its hosts alone. The URL must be one that {@link #parse} takes. */
+    public static List<String> pgpassLines(String typed) {
+        Matcher parts = PARTS.matcher(typed);
+        if (!parts.matches()) {
+            return List.of();
+        }
+        String user = Objects.requireNonNullElse(parts.group("user"), "");
+        return Stream.of(Objects.requireNonNullElse(parts.group("query"), "").split("&"))
+                .filter(parameter -> parameter.toLowerCase(Locale.ROOT).startsWith("password="))
+                .map(parameter -> parameter.substring("password=".length()))
+                .findFirst()
+                .or(() -> Optional.ofNullable(parts.group("password")).map(given -> given.substring(1)))
+                .stream()
+                .flatMap(password -> Stream.of(parts.group("server")
+                                .replaceAll("^[^/]*@|/.*", "")
+                                .split(","))
+                        .map(host -> host.split(":(?=\\d+$)", -1))
+                        .map(host -> String.join(
+                                ":",
+                                pgpassField(host[0]),
+                                host.length > 1 ? host[1] : "5432",
+                                "*",
+                                user.isEmpty() ? "*" : pgpassField(user),
+                                pgpassField(password))))
+                .toList();
+    }
+
+    /** To libpq a plus sign is no space. */
+    private static String pgpassField(String encoded) {
+        try {
+            return URLDecoder.decode(encoded.replace("+", "%2B"), StandardCharsets.UTF_8)
+                    .replaceAll("[:\\\\]", "\\\\$0");
+        } catch (IllegalArgumentException quotingThePassword) {
+            throw new IllegalArgumentException("the URL has a % that begins no escape; write it as %25");
+        }
     }
 
     private static boolean isSecret(String parameter) {

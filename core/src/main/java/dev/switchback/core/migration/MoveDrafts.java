@@ -1,6 +1,7 @@
 package dev.switchback.core.migration;
 
 import dev.switchback.core.query.Groups;
+import dev.switchback.core.query.Lookups;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -31,11 +32,7 @@ public final class MoveDrafts {
     }
 
     private static StoreSpec store(State state, String name) {
-        StoreSpec store = state.stores().get(name);
-        if (store == null) {
-            throw ProblemException.refused(
-                    "no_such_store", "there is no store named " + name, "run: switchback store " + name + " URL");
-        }
+        StoreSpec store = Lookups.store(state, name);
         if (store.shards().size() > 1) {
             throw ProblemException.refused(
                     "not_supported",

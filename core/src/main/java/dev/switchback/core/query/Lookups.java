@@ -4,6 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.StoreSpec;
 
 /** Finds what a command names, or refuses it. */
 public final class Lookups {
@@ -23,5 +24,14 @@ public final class Lookups {
                     "run: switchback status");
         }
         return dataset;
+    }
+
+    public static StoreSpec store(State state, String name) {
+        StoreSpec store = state.stores().get(name);
+        if (store == null) {
+            throw ProblemException.refused(
+                    "no_such_store", "there is no store named " + name, "run: switchback store " + name + " URL");
+        }
+        return store;
     }
 }

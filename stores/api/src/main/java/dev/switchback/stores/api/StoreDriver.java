@@ -26,6 +26,9 @@ public interface StoreDriver extends AutoCloseable {
     /** Changes nothing. Fails with a {@code ProblemException} if no plan can do what the statement does. */
     PlanDraft draft(PlanDraft.Question question);
 
+    /** Finds the dataset that a draft is for, among those adopted or else from the foreign keys. */
+    PlanDraft.Found find(PlanDraft.Search search);
+
     /** Changes nothing. Tries the plan on as many records as the time allows. */
     Misfits misfits(Misfits.OfPlan question);
 

@@ -55,6 +55,7 @@ import dev.switchback.stores.postgres.move.Sealing;
 import dev.switchback.stores.postgres.move.SpareLeftovers;
 import dev.switchback.stores.postgres.move.Takeover;
 import dev.switchback.stores.postgres.plan.Amender;
+import dev.switchback.stores.postgres.plan.DatasetFinder;
 import dev.switchback.stores.postgres.plan.DirectWriters;
 import dev.switchback.stores.postgres.plan.Drafter;
 import dev.switchback.stores.postgres.plan.FreshColumns;
@@ -185,8 +186,14 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
+    public PlanDraft.Found find(PlanDraft.Search search) {
+        return new Inspector(this::server)
+                .onShard(search.store(), 0, (session, _) -> DatasetFinder.find(session, search));
+    }
+
+    @Override
     public PlanDraft draft(PlanDraft.Question question) {
-        Inspector inspector = inspector(question.request().dataset(), null);
+        Inspector inspector = inspector(question.dataset(), null);
         return inspector.onShard(
                 question.store(),
                 0,

@@ -97,15 +97,23 @@ final class Rig implements AutoCloseable {
         return driver.rehearse(new Inspection.OfPlan(store, slicing, layout, rehearsed, null));
     }
 
+    PlanDraft.Found find(String alter) {
+        return driver.find(
+                new PlanDraft.Search(store, layout == null ? Map.of() : Map.of(dataset.name(), layout), alter));
+    }
+
     Plan draft(String alter) {
         PlanDraft draft =
                 driver.draft(new PlanDraft.Question(store, layout, new PlanDraft.Request(dataset.name(), alter)));
-        ObjectNode to = Json.MAPPER.createObjectNode().put("create", draft.create());
+        ObjectNode to =
+                Json.MAPPER.createObjectNode().put("create", draft.create()).put("record", draft.record());
+        draft.dropAtContract().forEach(to.putArray("drop_at_contract")::add);
         draft.keep().forEach(to.putArray("keep")::add);
         draft.tables()
                 .forEach(table -> table.recordKey()
                         .forEach(to.withObjectProperty("tables")
                                 .putObject(table.name())
+                                .put("rows", table.rows())
                                 .putArray("record_key")::add));
         return Fixtures.plan(to);
     }

@@ -47,9 +47,8 @@ public record LayoutResolver(
                         && each.table().isUniqueOn(each.key()))
                 .findFirst()
                 .or(() -> found.stream()
-                        .filter(each -> layout.record() != null
-                                && MappedTable.hasOneRowPerRecord(
-                                        each.table(), each.spec().source(), each.key()))
+                        .filter(each -> MappedTable.hasOneRowPerRecord(
+                                each.table(), each.spec().source(), each.key()))
                         .findFirst())
                 .orElseThrow(() -> ProblemException.refused(
                         "no_key",

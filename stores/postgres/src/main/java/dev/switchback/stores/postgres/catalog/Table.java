@@ -237,6 +237,11 @@ public record Table(
         return spec.recordKey().stream().map(typed -> column(typed).name()).toList();
     }
 
+    /** Whether it has the triggers of some dataset. */
+    public boolean belongsToADataset() {
+        return triggers.stream().anyMatch(trigger -> trigger.contains("switchback_"));
+    }
+
     public List<Column> writable() {
         return columns.stream().filter(column -> !column.generated()).toList();
     }

@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -25,9 +26,9 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     public record Part(String label, String definition, boolean arbiter) {
-        /** A check that is NOT VALID takes no scan. */
+        /** A rule that is NOT VALID takes no scan. */
         public boolean canBeAddedAtContract() {
-            return definition.startsWith("CHECK") && definition.endsWith(" NOT VALID");
+            return definition.endsWith(" NOT VALID");
         }
     }
 
@@ -46,7 +47,8 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
     }
 
     public static List<Part> partsOf(Session session, String table) {
-        return session.records(SCOPE.render("shard/replace#parts"), Part.class, table);
+        return session.records(
+                SCOPE.with("neverNull", Table.NEVER_NULL).render("shard/replace#parts"), Part.class, table);
     }
 
     public static String[] oldTables(List<Replacement> replacements) {

@@ -4,8 +4,10 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +17,7 @@ import java.util.Set;
  * The statements that a plan is drafted from. They only ever run on empty twins, so each must be of a kind whose whole effect
  * is on a definition that the twin keeps through contract. What is not known to be is refused.
  */
-record DraftedSql(List<Words> statements) {
+record DraftedSql(String text, List<Words> statements) {
     private static final List<String> STATEMENTS = List.of(
             "ALTER TABLE",
             "CREATE INDEX",
@@ -86,6 +88,17 @@ record DraftedSql(List<Words> statements) {
             return parts;
         }
 
+        /** The list in the parentheses that it starts with. It is empty if there is none, or they are nested. */
+        List<Words> list() {
+            int end = all.stream().map(Lexeme::text).toList().indexOf(")");
+            Words inside = new Words(startsWith("(") && end > 0 ? all.subList(1, end) : List.of());
+            return inside.all().isEmpty() || inside.spelled().contains("(") ? List.of() : inside.split(",");
+        }
+
+        Words afterList() {
+            return skip(all.stream().map(Lexeme::text).toList().indexOf(")") + 1);
+        }
+
         List<String> spelled() {
             return all.stream().map(word -> Table.spelled(word.text())).toList();
         }
@@ -99,8 +112,37 @@ record DraftedSql(List<Words> statements) {
         }
     }
 
-    /** One of the actions of an ALTER TABLE. */
-    private record Clause(String table, Words words) {
+    /**
+     * One of the actions of an ALTER TABLE.
+     *
+     * @param table as the catalog spells it, with no schema
+     * @param typedTable as the statement has it
+     */
+    record Clause(String table, String typedTable, Words words) {
+        boolean partitions() {
+            return words.startsWith("PARTITION BY");
+        }
+
+        boolean splits() {
+            return words.startsWith("SPLIT");
+        }
+
+        /** The same change of type, as a statement for another column. */
+        String retyping(String otherTable, String otherColumn) {
+            List<Words> parts = typeAndConversion();
+            String type = parts.getFirst().text();
+            return "ALTER TABLE %s ALTER %s TYPE %s%s;"
+                    .formatted(
+                            otherTable,
+                            otherColumn,
+                            type,
+                            parts.size() == 1 ? "" : " USING " + otherColumn + "::" + type);
+        }
+
+        private List<Words> typeAndConversion() {
+            return ofColumn().after("SET DATA").after("TYPE").split("USING");
+        }
+
         boolean isOfColumn() {
             return words.startsWith("ALTER") && !words.startsWith("ALTER CONSTRAINT");
         }
@@ -119,7 +161,7 @@ record DraftedSql(List<Words> statements) {
 
         /** Whether it has a USING that does more than cast the column to its new type, as the copy does anyway. */
         boolean converts() {
-            List<Words> parts = ofColumn().after("SET DATA").after("TYPE").split("USING");
+            List<Words> parts = typeAndConversion();
             if (parts.size() == 1) {
                 return false;
             }
@@ -136,18 +178,65 @@ record DraftedSql(List<Words> statements) {
     }
 
     static DraftedSql of(String sql) {
-        return new DraftedSql(SqlText.statements(sql).stream().map(Words::new).toList());
+        return new DraftedSql(
+                sql, SqlText.statements(sql).stream().map(Words::new).toList());
     }
 
-    String withoutComments() {
-        return Sql.join(";\n", statements, Words::text);
+    /** The tables that they change, each once, in their order. */
+    List<Table> tables(Session session) {
+        List<Table> tables = SqlText.alteredTables(Sql.join(";\n", statements, Words::text)).stream()
+                .map(name -> Table.require(session, name).name())
+                .distinct()
+                .map(name -> Table.require(session, name))
+                .toList();
+        if (tables.isEmpty()) {
+            throw refusal("the statement names no table to change", "give ALTER TABLE or CREATE INDEX statements");
+        }
+        return tables;
+    }
+
+    /** Without the statements that partition or split a table, which are ours and not the server's. */
+    DraftedSql forTheServer() {
+        StringBuilder rest = new StringBuilder(text);
+        for (Words each : statements.reversed()) {
+            List<Clause> clauses = clausesOf(each);
+            if (clauses.stream().anyMatch(clause -> clause.partitions() || clause.splits())) {
+                if (clauses.size() > 1) {
+                    throw refusal(
+                            "PARTITION BY and SPLIT take no other action beside them",
+                            "give each an ALTER TABLE of its own");
+                }
+                int end = each.all().getLast().end();
+                rest.delete(each.all().getFirst().start(), text.startsWith(";", end) ? end + 1 : end);
+            }
+        }
+        return of(rest.toString().strip());
+    }
+
+    /** What follows the last word may be a comment that would swallow a semicolon, so it is left out. */
+    String followedBy(Collection<String> more) {
+        return text.substring(0, statements.getLast().all().getLast().end()) + ";\n" + Sql.script(more);
+    }
+
+    /** Whether they make a partition of this table. */
+    boolean makePartitionOf(String table) {
+        return statements.stream()
+                .anyMatch(each -> makesAPartition(each) && each.skip(5).first().equals(table));
+    }
+
+    private static boolean makesAPartition(Words statement) {
+        return statement.startsWith("CREATE TABLE") && statement.skip(3).startsWith("PARTITION OF");
     }
 
     /** To be asked before any of them runs. */
     void requireOnlyDefinitions() {
+        List<String> partitioned =
+                clauses().stream().filter(Clause::partitions).map(Clause::table).toList();
         boolean altered = false;
         for (Words each : statements) {
-            if (!each.startsWithAny(STATEMENTS)) {
+            if (!each.startsWithAny(STATEMENTS)
+                    && !(makesAPartition(each)
+                            && partitioned.contains(each.skip(5).first()))) {
                 throw refusal(
                         "the statement "
                                 + SqlText.joined(each.all().stream().limit(2).toList())
@@ -195,23 +284,22 @@ record DraftedSql(List<Words> statements) {
                 .anyMatch(words -> words.skip(2).after("IF EXISTS").first().equals(constraint));
     }
 
-    private List<Clause> clauses() {
-        List<Clause> clauses = new ArrayList<>();
-        for (Words each : statements) {
-            if (each.startsWith("ALTER TABLE")) {
-                Words named = each.after("ALTER TABLE")
-                        .after("IF EXISTS")
-                        .after("ONLY")
-                        .after("(");
-                Words table = named.skip(1).startsWith(".") ? named.skip(2) : named;
-                table.skip(1)
-                        .after(")")
-                        .after("*")
-                        .split(",")
-                        .forEach(words -> clauses.add(new Clause(table.first(), words)));
-            }
+    List<Clause> clauses() {
+        return statements.stream().flatMap(each -> clausesOf(each).stream()).toList();
+    }
+
+    private static List<Clause> clausesOf(Words statement) {
+        if (!statement.startsWith("ALTER TABLE")) {
+            return List.of();
         }
-        return clauses;
+        Words named =
+                statement.after("ALTER TABLE").after("IF EXISTS").after("ONLY").after("(");
+        int ofSchema = named.skip(1).startsWith(".") ? 2 : 0;
+        String typed = SqlText.joined(named.all().stream().limit(ofSchema + 1L).toList());
+        Words table = named.skip(ofSchema);
+        return table.skip(1).after(")").after("*").split(",").stream()
+                .map(words -> new Clause(table.first(), typed, words))
+                .toList();
     }
 
     static ProblemException needsNoCopy(String message) {

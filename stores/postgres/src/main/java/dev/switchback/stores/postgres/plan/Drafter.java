@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the plan for an ALTER TABLE: an empty twin of each table that it names, and then the statement itself. The
@@ -29,19 +30,23 @@ import java.util.stream.Collectors;
  */
 public record Drafter(Session session, PlanDraft.Question question, UnaryOperator<String> defaultSetting) {
     public PlanDraft draft() {
-        String alter = question.request().alter().strip();
-        DraftedSql sql = DraftedSql.of(alter);
+        DraftedSql given = DraftedSql.of(question.request().alter().strip());
         session.begin("ISOLATION LEVEL REPEATABLE READ")
                 .execute("SET LOCAL lock_timeout = '200ms'; SET LOCAL statement_timeout = '10s'");
-        List<TableSpec> altered = altered(sql.withoutComments());
-        sql.requireOnlyDefinitions();
-        Staging staging = Staging.of(session, question.request().dataset(), altered);
+        List<TableSpec> altered = altered(given);
+        given.requireOnlyDefinitions();
+        DraftedSql sql = given.forTheServer();
+        if (given.clauses().stream().anyMatch(DraftedSql.Clause::splits)) {
+            return SplitDraft.draft(session, question, given);
+        }
+        Staging staging = Staging.of(session, question.dataset(), altered);
         Map<String, String> shortNames = new HashMap<>();
         staging.replacements().forEach(each -> shortNames.put(each.table(), shortName(each.table())));
         String create = Sql.script(altered.stream()
-                        .map(spec -> twin(spec, shortNames, sql))
+                        .map(spec -> twin(Table.require(session, spec.name()), shortNames, given))
                         .toList())
-                + SqlText.renamed(alter, shortNames);
+                + SqlText.renamed(sql.text(), shortNames);
+
         Expansion.create(session, "", staging.around(create));
         sql.requireLastingClauses();
         staging.replacements().forEach(each -> requireUndoable(each, sql));
@@ -51,10 +56,25 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
                         .filter(spec -> !altered.contains(spec))
                         .map(TableSpec::name)
                         .toList(),
-                settings(staging, create) + create,
+                List.of(),
+                settings(staging, create) + withForeignKeys(create, given),
                 altered.stream()
                         .map(spec -> new TableSpec(spec.name(), spec.recordKey(), TableSpec.Source.COLUMNS, null))
-                        .toList());
+                        .toList(),
+                null,
+                null);
+    }
+
+    /** A partitioned table must declare its own. They would lock the real tables, so the rehearsal is the first to run them. */
+    private String withForeignKeys(String create, DraftedSql given) {
+        List<String> keys = given.clauses().stream()
+                .filter(DraftedSql.Clause::partitions)
+                .flatMap(clause -> Table.require(session, clause.typedTable()).foreignKeys().stream())
+                .map(key -> "ALTER TABLE %s ADD CONSTRAINT %s %s;"
+                        .formatted(
+                                shortName(key.table()), new DraftNames(session).quoted(key.name()), key.definition()))
+                .toList();
+        return keys.isEmpty() ? create : DraftedSql.of(create).followedBy(keys);
     }
 
     /** The settings that the statement would read and does not give itself, as it would find them. */
@@ -69,10 +89,8 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
     }
 
     /** Found before anything runs, because the statement must never meet a real table. */
-    private List<TableSpec> altered(String alter) {
-        Set<String> named = SqlText.alteredTables(alter).stream()
-                .map(name -> Table.require(session, name).name())
-                .collect(Collectors.toSet());
+    private List<TableSpec> altered(DraftedSql sql) {
+        Set<String> named = sql.tables(session).stream().map(Table::name).collect(Collectors.toSet());
         List<TableSpec> altered = new ArrayList<>();
         for (TableSpec spec : question.layout().tables()) {
             if (named.remove(Table.require(session, spec.name()).name())) {
@@ -85,10 +103,7 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
                     "the statement alters " + String.join(", ", named) + ", which is not in the dataset",
                     "its tables are " + Sql.list(question.layout().tables(), TableSpec::name));
         }
-        if (altered.isEmpty()) {
-            throw DraftedSql.refusal(
-                    "the statement names no table to change", "give ALTER TABLE or CREATE INDEX statements");
-        }
+
         return altered;
     }
 
@@ -101,34 +116,55 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
      * LIKE would give the indexes other names, so they are spelled out. It would also make a NOT VALID check valid, which old rows
      * may break, so that is left for contract to add.
      */
-    private String twin(TableSpec spec, Map<String, String> shortNames, DraftedSql sql) {
-        Table old = Table.require(session, spec.name());
+    private String twin(Table old, Map<String, String> shortNames, DraftedSql sql) {
         String table = old.name();
         if (old.partitioned()) {
             throw DraftedSql.refusal(
                     table + " is partitioned, and a table that took its name would lack what hangs on its partitions",
                     "write a plan that gives the new table another name");
         }
-        List<String> statements = new ArrayList<>(
-                List.of("CREATE TABLE %s (LIKE %s INCLUDING ALL EXCLUDING INDEXES EXCLUDING STATISTICS);"
-                        .formatted(shortNames.get(table), visibleName(table))));
+        String twin = Objects.requireNonNull(shortNames.get(table));
+        PartitionDraft partitioning = sql.clauses().stream()
+                .filter(clause -> clause.partitions() && clause.table().equals(old.shortName()))
+                .map(clause -> PartitionDraft.of(session, old, clause.words()))
+                .reduce((_, _) -> {
+                    throw DraftedSql.refusal(table + " is partitioned twice", "give one PARTITION BY");
+                })
+                .orElse(null);
+        List<String> statements = new ArrayList<>();
+        statements.add("CREATE TABLE %s (LIKE %s INCLUDING ALL EXCLUDING INDEXES EXCLUDING STATISTICS)%s;"
+                .formatted(
+                        twin,
+                        new DraftNames(session).visible(table),
+                        partitioning == null ? "" : partitioning.clause()));
+        if (partitioning != null) {
+            partitioning.requireReferencesToHold();
+            statements.add(sql.makePartitionOf(old.shortName()) ? "" : partitioning.partitions());
+        }
         List<Attachment> attached = Replacement.attachments(session, List.of(table));
         attached.stream()
                 .filter(each -> each.isUnvalidatedCheck()
                         && !sql.names("VALIDATE", each.name())
                         && !sql.names("DROP", each.name()))
-                .forEach(
-                        each -> statements.add(each.dropConstraintFrom(Objects.requireNonNull(shortNames.get(table)))));
+                .forEach(each -> statements.add(each.dropConstraintFrom(twin)));
         attached.stream()
                 .filter(each ->
                         each.valid() && (each.kind() == Attachment.Kind.UNIQUE || each.kind() == Attachment.Kind.INDEX))
                 .sorted(Comparator.comparing(Attachment::kind))
-                .forEach(each -> statements.add(SqlText.renamed(each.sql(), shortNames)));
+                .forEach(each -> statements.add(SqlText.renamed(statementFor(each, partitioning, sql), shortNames)));
+
         return Sql.script(statements);
     }
 
-    private String visibleName(String table) {
-        return session.texts("SELECT ?::regclass::text", table).getFirst();
+    /** It is empty if partitioning needs another rule in this one's place, and the statements make that. */
+    private static String statementFor(Attachment index, @Nullable PartitionDraft partitioning, DraftedSql sql) {
+        if (partitioning == null || !partitioning.cannotKeep(index)) {
+            return index.sql();
+        }
+        return SqlText.mentions(sql.text()).stream()
+                        .anyMatch(mention -> mention.name().equals(index.name()))
+                ? ""
+                : partitioning.widened(index);
     }
 
     private void requireUndoable(Replacement replacement, DraftedSql sql) {

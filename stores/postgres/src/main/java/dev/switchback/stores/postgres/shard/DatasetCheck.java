@@ -94,6 +94,14 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         SearchPath.requireSafe(session, mapping.tableNames());
 
         Refusals refusals = new Refusals();
+        if (!layout.holdsAGroup()
+                && !mapping.root().table().isUniqueOn(mapping.root().key())) {
+            refusals.add(
+                    "no_key",
+                    "no table of the layout has exactly one row for each record",
+                    "put every column of the primary key of "
+                            + mapping.root().table().shortName() + " in its record_key");
+        }
         if (!keys.columns().stream().allMatch(Column::notNull)
                 || (!layout.holdsAGroup()
                         && Set.copyOf(mapping.tableNames()).size()
@@ -108,7 +116,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
             if (!layout.holdsAGroup()) {
                 requireComparableKey(keys, table, refusals);
             }
-            if (table.table().triggers().stream().anyMatch(name -> name.contains("switchback_"))) {
+            if (table.table().belongsToADataset()) {
                 refusals.add(
                         "already_adopted",
                         table.table().shortName() + " belongs to another dataset",

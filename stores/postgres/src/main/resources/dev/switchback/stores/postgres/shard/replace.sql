@@ -234,7 +234,8 @@ ORDER BY k.oid
 WITH t AS (SELECT ?::regclass AS id),
 own_column AS (SELECT a.*, row_number() OVER (ORDER BY attnum) AS place FROM t, pg_attribute a WHERE attrelid = id AND attnum > 0 AND NOT attisdropped)
 SELECT format('column %I in position %s', attname, place) AS label, format_type(atttypid, atttypmod) AS definition, false AS arbiter FROM own_column
-UNION ALL SELECT format('NOT NULL of %I', attname), '', false FROM own_column WHERE attnotnull
+UNION ALL SELECT format('NOT NULL of %I', attname), CASE WHEN ${neverNull} THEN '' ELSE 'NOT NULL NOT VALID' END, false
+          FROM own_column a WHERE attnotnull
 UNION ALL SELECT format('default of %I', attname), pg_get_expr(adbin, adrelid), false FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 UNION ALL SELECT format('constraint %I', conname), pg_get_constraintdef(oid), contype <> 'c' FROM t, pg_constraint WHERE conrelid = id AND contype IN ('c', 'p', 'u', 'x')
 UNION ALL SELECT format('index %I', c.relname), CASE WHEN indisunique THEN 'UNIQUE' ELSE '' END || substring(pg_get_indexdef(c.oid) FROM ' USING .*'), indisunique
