@@ -10,7 +10,9 @@ import picocli.CommandLine;
         subcommands = {
             SplitScenario.class,
             MoveScenario.class,
+            DatabaseScenario.class,
             PortScenario.class,
+            TpcbScenario.class,
             ReindexScenario.class,
             CostScenario.class,
             RetypeScenario.class,

@@ -33,24 +33,52 @@ final class ReplicationPeer {
     private final TableCopy copy;
     private final DirectShards source;
     private final DirectShards target;
+    private final Servers servers;
 
-    private ReplicationPeer(TableCopy copy, DirectShards source, DirectShards target) {
-        this.copy = copy;
-        this.source = source;
-        this.target = target;
+    /** Both, as their superusers. */
+    record Servers(DirectShards source, DirectShards target) {
+        /** Changes the settings of both servers, and restarts them. */
+        static Servers prepare(Rig rig, String store) {
+            Map<String, List<String>> urls = Fleet.superuserUrls(rig.fleetFolder());
+            Function<String, DirectShards> superuser = name -> new DirectShards(Objects.requireNonNull(urls.get(name)));
+            for (String name : List.of(DirectShards.MAIN, store)) {
+                Resources.sql("replication-settings").lines().forEach(superuser.apply(name)::execute);
+                rig.signal(name + "-0", "INT");
+                rig.awaitEnd(name + "-0");
+            }
+            rig.restartWhatIsDown();
+            return new Servers(superuser.apply(DirectShards.MAIN), superuser.apply(store));
+        }
+
+        String subscription(String name, String options) {
+            return "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' PUBLICATION %1$s WITH (binary = true, synchronous_commit = off%3$s)"
+                    .formatted(name, source.urls().getFirst(), options);
+        }
+
+        void awaitTablesCopied() {
+            awaitZero(target, "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')");
+        }
+
+        /** Returns once the target has applied all that the source has committed so far. */
+        void awaitCaughtUp() {
+            long written = source.sum("SELECT pg_current_wal_lsn() - '0/0'");
+            long subscriptions = target.sum("SELECT count(*) FROM pg_subscription");
+            awaitZero(
+                    target,
+                    "SELECT %d - count(*) FROM pg_stat_subscription WHERE relid IS NULL AND received_lsn - '0/0' >= %d"
+                            .formatted(subscriptions, written));
+        }
     }
 
-    /** Changes the settings of both servers, and restarts them. */
+    private ReplicationPeer(TableCopy copy, Servers servers) {
+        this.copy = copy;
+        this.source = servers.source();
+        this.target = servers.target();
+        this.servers = servers;
+    }
+
     static ReplicationPeer prepare(Rig rig, TableCopy copy, String store) {
-        Map<String, List<String>> urls = Fleet.superuserUrls(rig.fleetFolder());
-        Function<String, DirectShards> superuser = name -> new DirectShards(Objects.requireNonNull(urls.get(name)));
-        for (String name : List.of(DirectShards.MAIN, store)) {
-            Resources.sql("replication-settings").lines().forEach(superuser.apply(name)::execute);
-            rig.signal(name + "-0", "INT");
-            rig.awaitEnd(name + "-0");
-        }
-        rig.restartWhatIsDown();
-        return new ReplicationPeer(copy, superuser.apply(DirectShards.MAIN), superuser.apply(store));
+        return new ReplicationPeer(copy, Servers.prepare(rig, store));
     }
 
     /** Gives the number of rows that the compare found to differ. */
@@ -65,14 +93,8 @@ final class ReplicationPeer {
         return compare();
     }
 
-    /** Returns once the target has applied all that the source has committed so far. */
     void awaitCaughtUp() {
-        long written = source.sum("SELECT pg_current_wal_lsn() - '0/0'");
-        long subscriptions = target.sum("SELECT count(*) FROM pg_subscription");
-        awaitZero(
-                target,
-                "SELECT %d - count(*) FROM pg_stat_subscription WHERE relid IS NULL AND received_lsn - '0/0' >= %d"
-                        .formatted(subscriptions, written));
+        servers.awaitCaughtUp();
     }
 
     private void syncBySubscriptions() {
@@ -82,9 +104,9 @@ final class ReplicationPeer {
             KeyRange range = KeyRange.share(copy.employees(), stream, streams);
             source.execute(
                     "CREATE PUBLICATION part_%d FOR TABLE employees WHERE (%s)".formatted(stream, range.condition()));
-            return DirectShards.execute(connection, subscription("part_" + stream, ""));
+            return DirectShards.execute(connection, servers.subscription("part_" + stream, ""));
         });
-        awaitZero(target, "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')");
+        servers.awaitTablesCopied();
         copy.buildIndexes(false);
     }
 
@@ -103,12 +125,7 @@ final class ReplicationPeer {
             throw new IllegalStateException("the replication slot could not be made", e);
         }
         copy.buildIndexes(true);
-        target.execute(subscription("whole", ", copy_data = false, create_slot = false"));
-    }
-
-    private String subscription(String name, String options) {
-        return "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' PUBLICATION %1$s WITH (binary = true, synchronous_commit = off%3$s)"
-                .formatted(name, source.urls().getFirst(), options);
+        target.execute(servers.subscription("whole", ", copy_data = false, create_slot = false"));
     }
 
     /** Each stream keeps both servers busy, so half as many as there are cores use them all. */
