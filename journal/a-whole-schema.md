@@ -20,7 +20,7 @@ what was there before, which `rollback --all` could not restore. Each is read as
 - **Changes meanwhile.** A move's facts covered only what the tables use, and took a new object for harmless. For a whole database every object is a fact, and one that comes or goes is unsettled.
   That is also what lets contract drop the old tables with `CASCADE`: it asks under its lock that nothing is unsettled.
 - **Large objects** fire no trigger. Revoking `lo_create` needs a superuser. So `plan` refuses them, one that comes later is an unsettled fact, and after cutover the transaction that makes one is refused at its commit.
-- **Materialized views** are refreshed once, after the copy. Their rows are no records, so a later `REFRESH` reaches one store, and `plan` warns of that.
+- **Materialized views** are refreshed once, after the copy. Their rows are no records, so [a later `REFRESH` is repeated](repeating-a-refresh.md).
 - **Keeping the old database.** Closing it to connections would not end the sessions that it has. Contract's shutter is moved to a schema of its own instead, with a trigger for the statements that plan nothing.
 
 ## A later release

@@ -35,7 +35,7 @@ One `UPDATE` of a group's million rows through the port took 41 s, and its `COMM
 ## What is left
 Other SQL on the port waited for those 111 s, since it may have read any of the rows. After cutover the bound of 20,000 records stands, because a seal is one value on its way through the router.
 
-An amendment makes the deposited text unreadable, so what has not landed is deposited again. An old store that is lost just between the two keeps a part.
+An amendment once threw a deposit away: see [bugs/amendment-dropped-a-deposit.md](bugs/amendment-dropped-a-deposit.md).
 
 ## Tests
 `DepositTest`, and `CourierTest.aWaiterWhoseRecordAwaitsADepositHoldsUpNoLaterOne`.

@@ -8,8 +8,10 @@ skips its work. `plan` refused that, but a move that an earlier release had begu
 ## Fix
 For those two kinds of move, each look at the new store asks the same question, while it has slices to be cut over. The answer blocks the cutover. The definitions are read only if some function of the user's has the word.
 
-## What is left
-A move that was cut over before the upgrade is asked only after a rollback. Blocking its contract would prolong the very state that is wrong.
+## A move that is cut over already
+No gate is left to ask, and blocking its contract would prolong the very state that is wrong. The depth cannot be put right either: only the server's own action can leave its rows' triggers to the outer statement.
+An upgrade and an amendment both make the functions again, so that step now lists such keys, and their action fails with `0A000` if it changes a row. Other writes go on, and contract or rollback ends it.
+The test takes the way of the amendment; no test upgrades such a move.
 
 ## Test
 `TriggerDepthTest`

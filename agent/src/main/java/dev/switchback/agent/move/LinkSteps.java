@@ -113,6 +113,8 @@ final class LinkSteps {
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         ends.drain(from);
+        ViewRefreshes refreshes = new ViewRefreshes(ends);
+        refreshes.repeatIn(List.of(to));
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
             requireAt(from.fences().close(epochs, attempt), epochs);
@@ -120,6 +122,7 @@ final class LinkSteps {
             if (!areAt(ends.drain(from), epochs)) {
                 throw overtaken();
             }
+            refreshes.repeatIn(List.of(to));
             if (to.equals(next)) {
                 // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
                 next.side().requireBasis(old.side().basis());
@@ -180,6 +183,8 @@ final class LinkSteps {
             // Or the disk would still count as the earlier one once it has served.
             new LinkMarks(ends).mark();
         }
+        // The mirror has time.
+        new ViewRefreshes(ends).repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));
         if (contracting) {
             next.fences().takeOverRules(locks);
             old.side().shutOutReaders();

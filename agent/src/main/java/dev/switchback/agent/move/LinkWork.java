@@ -50,6 +50,7 @@ public final class LinkWork implements ShardOrLink {
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
     private final LinkMarks marks;
+    private final ViewRefreshes refreshes;
     private final CatchUp catchUp;
     private final OldServerReturn oldReturn;
     private final LinkVitals vitals;
@@ -70,6 +71,7 @@ public final class LinkWork implements ShardOrLink {
                 new MisfitRetry((key, most) -> ends.next().contents().misfitsAfter(key, most), ends::retryMisfits);
         this.mirror = new LinkMirror(ends);
         this.marks = new LinkMarks(ends);
+        this.refreshes = new ViewRefreshes(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
         this.oldReturn = new OldServerReturn(ends);
@@ -334,6 +336,7 @@ public final class LinkWork implements ShardOrLink {
             return;
         }
         marks.markIfDue();
+        refreshes.repeatIfDue();
         misfits.tend(orders, latest);
         if (maySweep(orders, latest.orElseThrow())) {
             sweep.turn();

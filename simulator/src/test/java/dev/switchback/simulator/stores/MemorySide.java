@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
@@ -174,6 +175,11 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public Basis basis() {
         disk();
         return new Basis(fingerprint());
+    }
+
+    @Override
+    public Optional<MaterializedViews> materializedViews() {
+        return Optional.empty();
     }
 
     @Override

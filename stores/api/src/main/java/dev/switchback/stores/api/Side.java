@@ -29,6 +29,9 @@ public interface Side {
 
     Journal journal();
 
+    /** Present only if they move too, as with a whole database. */
+    Optional<MaterializedViews> materializedViews();
+
     /** Of the old store. */
     Decisions decisions();
 

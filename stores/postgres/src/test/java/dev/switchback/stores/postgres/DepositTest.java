@@ -52,6 +52,35 @@ class DepositTest {
     }
 
     @Test
+    void soDoesOneThatIsLostJustAfterAnAmendment() throws SQLException {
+        Database.Backup before = rig.backUp(rig.old);
+        rig.stopAgent();
+        rig.old.write(MONTH_END);
+        deposit();
+        rig.side(false).outbox().landDeposited();
+        rig.old.alter("ALTER TABLE accounts ADD owner text");
+        rig.inspectAmendment().refit(false);
+
+        before.restore();
+        rig.startAgent().readmit().awaitRoutes();
+
+        assertThat(rig.old.texts(TOTAL)).containsExactly("2500");
+    }
+
+    @Test
+    void anAmendmentDoesNotForgetThatTheOutboxWasThinned() throws SQLException {
+        rig.stopAgent();
+        rig.old.write("UPDATE accounts SET balance = 1 WHERE id <= 1500");
+        rig.old.write("UPDATE accounts SET balance = 2 WHERE id <= 1000");
+        rig.side(true).outbox().thin();
+
+        rig.old.alter("ALTER TABLE accounts ADD owner text");
+        rig.inspectAmendment().refit(true);
+
+        assertThat(rig.side(true).outbox().take(List.of()).parcel().size()).isZero();
+    }
+
+    @Test
     void untilItIsDepositedOnlyOtherRecordsGoAhead() throws SQLException {
         rig.stopAgent();
         rig.old.write(MONTH_END);

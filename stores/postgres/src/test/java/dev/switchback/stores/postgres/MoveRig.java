@@ -488,6 +488,12 @@ final class MoveRig implements AutoCloseable {
         }
     }
 
+    /** Has one end take in the amendment, while the agent is stopped. */
+    void refit(boolean isOld) {
+        draftOrders(DatasetOrders.Stage.ACTIVE);
+        side(isOld).refit(orders, Rig.PATIENT);
+    }
+
     boolean carryValues(boolean inOld) {
         return (inOld ? side(true) : driver.openNewSide(orders, 0, this::commit)).carryValues(orders);
     }
@@ -737,6 +743,11 @@ final class MoveRig implements AutoCloseable {
     }
 
     private void publish(DatasetOrders.Stage datasetStage) {
+        draftOrders(datasetStage);
+        agent.obey(orders);
+    }
+
+    private void draftOrders(DatasetOrders.Stage datasetStage) {
         List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, authority));
         orders = new DatasetOrders(
                 Fixtures.DATASET,
@@ -769,7 +780,6 @@ final class MoveRig implements AutoCloseable {
                         .toList(),
                 shapedAt,
                 leftovers);
-        agent.obey(orders);
     }
 
     MoveRig awaitRoutes() {

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import java.sql.SQLException;
@@ -34,6 +35,23 @@ class TriggerDepthTest {
 
             rig.old.alter("ALTER TABLE nodes DROP CONSTRAINT nodes_parent_fkey");
             assertThat(rig.amend().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void oneThatIsCutOverAlreadyRefusesTheWritesThatItWouldMisjudge() throws SQLException {
+        try (MoveRig rig = nodes().designingAsAnEarlierRelease().start().fill().cutOver()) {
+            Rig.served(rig.wrapped("INSERT INTO nodes VALUES (1, NULL), (2, 1), (3, NULL)"));
+            rig.old.alter(BY_DEPTH.replace("ASSERT", "PERFORM"));
+
+            assertThat(rig.amend().faults()).isEmpty();
+
+            assertThatThrownBy(() -> rig.wrapped("DELETE FROM nodes WHERE id = 1"))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000")
+                    .hasMessageContaining("pg_trigger_depth");
+            Rig.served(rig.wrapped("DELETE FROM nodes WHERE id = 3"));
+            rig.contract().next.getFirst().write("DELETE FROM nodes WHERE id = 1");
+            assertThat(rig.next.getFirst().texts("SELECT id FROM nodes")).isEmpty();
         }
     }
 

@@ -20,6 +20,8 @@ public record LateRule(String table, String name, String definition, String stat
     private static final String NAME = "(?:\"[^\"]*+\"|[^\\s\"])++";
     private static final Pattern STATEMENT =
             Pattern.compile("(?m)^ALTER TABLE (%1$s) ADD CONSTRAINT (%1$s)(%2$s)".formatted(NAME, TO_ITS_END));
+    private static final Pattern KEY =
+            Pattern.compile(" FOREIGN KEY (?:\"[^\"]*+\"|[^\")])++\\) REFERENCES ((?:\"[^\"]*+\"|[^\"(])++)");
     private static final Pattern CHECK = Pattern.compile("(?s) CHECK (\\(.*\\))[^)]*");
     private static final Pattern NOT_NULL = Pattern.compile("(?s) NOT NULL (%s) .*".formatted(NAME));
 
@@ -43,6 +45,12 @@ public record LateRule(String table, String name, String definition, String stat
     /** One that is NOT ENFORCED neither checks nor acts. */
     public boolean isEnforced() {
         return !SqlText.keywordsOnly(definition).contains(" NOT ENFORCED");
+    }
+
+    /** The table that a foreign key refers to. */
+    public Optional<String> parent() {
+        Matcher key = KEY.matcher(definition);
+        return key.lookingAt() ? Optional.of(key.group(1)) : Optional.empty();
     }
 
     /** Empty for a foreign key. */

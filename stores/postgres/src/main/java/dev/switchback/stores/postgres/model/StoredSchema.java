@@ -23,7 +23,12 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.
-            "move_2_gathered", "move_2_commits", "move_2_reaches", "move_2_added", "move_2_deposits");
+            "move_2_gathered",
+            "move_2_commits",
+            "move_2_reaches",
+            "move_2_added",
+            "move_2_deposits",
+            "move_2_refreshes");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2));

@@ -30,6 +30,7 @@ import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
 import dev.switchback.stores.postgres.shard.Unamended;
+import dev.switchback.stores.postgres.shard.UnplannedTriggers;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;

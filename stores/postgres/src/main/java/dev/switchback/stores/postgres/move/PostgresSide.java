@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
@@ -18,6 +19,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.Preparing;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
@@ -111,6 +113,13 @@ public record PostgresSide(
     @Override
     public Journal journal() {
         return new PostgresJournal(new LinkCalls(datasetShard, link));
+    }
+
+    @Override
+    public Optional<MaterializedViews> materializedViews() {
+        return WholeDatabase.isHeldBy(move.layout())
+                ? Optional.of(new PostgresMaterializedViews(datasetShard, move.isOld()))
+                : Optional.empty();
     }
 
     @Override
@@ -239,7 +248,19 @@ public record PostgresSide(
         if (move.isOld() && !Alteration.of(ordered.amendment()).annexes().isEmpty()) {
             new RowIndexes(datasetShard, ordered).build();
         }
+        storeDeposits();
         return new Regeneration(datasetShard, orders.layout(), ordered.layout(), ordered, ordered.amendment());
+    }
+
+    private void storeDeposits() {
+        String function = datasetShard.names().code() + ".store_before_amending";
+        try (Session session = datasetShard.server().background()) {
+            // An earlier release's functions take no deposits.
+            boolean more = session.isTrue("SELECT to_regproc(?) IS NOT NULL", function);
+            while (more) {
+                more = session.isTrue("SELECT " + function + "()");
+            }
+        }
     }
 
     @Override

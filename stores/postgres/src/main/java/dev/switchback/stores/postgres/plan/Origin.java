@@ -94,10 +94,6 @@ record Origin(
                             "enable it alike on every partition, and tell them apart by TG_TABLE_NAME"));
         }
         Remarks remarks = new Remarks();
-        if (ofAGroup) {
-            remarks.note(
-                    "TRUNCATE is refused until contract. After cutover so is a change of the schema, and a transaction of over 20,000 rows.");
-        }
         new BoundValues(session).check(old, refusals, remarks);
         Remainder remainder = Remainder.read(session, request.layout(), refusals, remarks);
         refusals.throwIfAny();

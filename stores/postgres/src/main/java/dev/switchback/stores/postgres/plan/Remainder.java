@@ -34,9 +34,9 @@ record Remainder(List<Definition.Address> objects, List<View> views, List<Prepar
                 .filter(View::filled)
                 .forEach(view -> remarks.warn(
                         "not_carried",
-                        "the materialized view " + view.name()
-                                + " is refreshed in the new store after the copy, and a later REFRESH reaches one store only",
-                        "refresh it after each cutover and rollback"));
+                        "the rows of the materialized view " + view.name()
+                                + " are not copied: the other store computes them, after the copy and after each REFRESH",
+                        "if they must stay exactly as they are, keep them in a table"));
         return new Remainder(database.objects(), views, database.preparations());
     }
 

@@ -1,4 +1,4 @@
-package dev.switchback.stores.postgres.move;
+package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.Definitions;
@@ -11,26 +11,52 @@ import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 
 /** Asks of the new store's triggers what no {@code plan} has: an earlier release began the move, or an amendment may have brought them. */
-record UnplannedTriggers(Session session, Names names, Move move) {
+public record UnplannedTriggers(Session session, Names names, Move move) {
     private static final String QUERIES = "move/move_actions#";
 
-    List<Blocker> faults() {
-        if (move.isOld() || (move.design().surveyed() && move.amendment() == null)) {
+    private record Misled(LateRule key, Blocker fault) {}
+
+    public List<Blocker> faults() {
+        if (!areSuspect()) {
             return List.of();
         }
-        List<LateRule> rules = LateRule.of(move.transplant());
-        if (rules.isEmpty()
-                || !session.isTrue(Definitions.template().render(QUERIES + "is_mentioned"), TriggerDepth.FUNCTION)) {
-            return List.of();
+        session.begin("");
+        List<Blocker> faults = misled().stream().map(Misled::fault).toList();
+        session.commit("");
+        return faults;
+    }
+
+    /** A move may be cut over already. This is for the transaction that has made its functions again. */
+    void barTheirActions() {
+        if (areSuspect()) {
+            // Reading definitions changes the search path.
+            session.execute("SAVEPOINT reading");
+            List<Misled> found = misled();
+            session.execute("ROLLBACK TO reading; RELEASE reading");
+            found.forEach(each -> session.texts(
+                    names.template().render(QUERIES + "bar"),
+                    each.key().table(),
+                    each.key().name(),
+                    each.fault().message()));
         }
+    }
+
+    private boolean areSuspect() {
+        return !move.isOld()
+                && (!move.design().surveyed() || move.amendment() != null)
+                && !LateRule.of(move.transplant()).isEmpty()
+                && session.isTrue(Definitions.template().render(QUERIES + "is_mentioned"), TriggerDepth.FUNCTION);
+    }
+
+    private List<Misled> misled() {
         List<String> tables = Installed.require(session, names).tables();
-        Definitions definitions = new Definitions(session.begin(""), List.of(), List.of());
+        Definitions definitions = new Definitions(session, List.of(), List.of());
         TriggerDepth depth = new TriggerDepth(
                 definitions,
                 tables.stream()
                         .flatMap(table -> definitions.attachments(table).stream())
                         .toList());
-        List<Blocker> faults = rules.stream()
+        return LateRule.of(move.transplant()).stream()
                 .filter(this::isRunByUs)
                 .flatMap(
                         key -> depth
@@ -38,10 +64,9 @@ record UnplannedTriggers(Session session, Names names, Move move) {
                                         "foreign key " + key.name() + " on " + key.table(),
                                         key.table(),
                                         key.statement())
-                                .stream())
+                                .stream()
+                                .map(fault -> new Misled(key, fault)))
                 .toList();
-        session.commit("");
-        return faults;
     }
 
     private boolean isRunByUs(LateRule key) {

@@ -18,6 +18,22 @@ BEGIN
   PERFORM set_config(${queued}, '', true);
 END $switchback$;
 
+-- Keys whose action would mislead a trigger. Only an upgrade or an amendment after cutover leaves a store so.
+CREATE TABLE ${code}.barred_actions (holder text, name text, why text, PRIMARY KEY (holder, name));
+
+CREATE FUNCTION ${code}.require_unbarred(_holder text, _name text) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _why text := (SELECT why FROM ${code}.barred_actions WHERE (holder, name) = (_holder, _name));
+BEGIN
+  IF _why IS NOT NULL THEN
+    RAISE feature_not_supported USING MESSAGE = 'switchback: ' || _why,
+      HINT = 'Change those rows first, or write this after switchback contract or rollback.';
+  END IF;
+END $switchback$;
+
+-- name: bar
+INSERT INTO ${code}.barred_actions VALUES (?, (parse_ident(?))[1], ?) ON CONFLICT DO NOTHING RETURNING name
+
 -- name: function
 CREATE FUNCTION ${code}.act_${number}(_event text, OLD record, NEW record) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
@@ -26,6 +42,9 @@ BEGIN
   -- As the server does, it takes another spelling of the same value for a change.
   ELSIF record_image_ne(ROW(${oldValues}), ROW(${newValues})) THEN
     ${onUpdate};
+  END IF;
+  IF FOUND THEN
+    PERFORM ${code}.require_unbarred(${holder}, ${keyName});
   END IF;
 END $switchback$;
 

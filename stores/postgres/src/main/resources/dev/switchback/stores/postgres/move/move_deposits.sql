@@ -53,28 +53,56 @@ BEGIN
   FROM (SELECT DISTINCT stamps::bigint[] FROM ${move}.deposits WHERE link = _link) part;
 END $switchback$;
 
+-- Removes the first part, for the caller to store. Null if there is none.
+CREATE FUNCTION ${code}.withdraw(_link integer) RETURNS ${code}.parcel LANGUAGE sql AS $switchback$
+  SELECT pg_advisory_xact_lock_shared(${structureLock});
+  DELETE FROM ${move}.deposits
+  WHERE link = _link AND part = (SELECT part FROM ${move}.deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
+  -- It has passed the fence already, so only its amendment is left of the stamps.
+  RETURNING size, (array_fill(NULL::bigint, ARRAY[${buckets}]) || (stamps::bigint[])[${buckets} + 1])::text,
+            keys, epochs, counters, records, unfit, units, sequences, settled
+$switchback$;
+
 -- Lands the first part, and gives its versions. Null if there is none.
 CREATE FUNCTION ${code}.land_deposited(_link integer) RETURNS ${code}.parcel
 LANGUAGE plpgsql SET lock_timeout = '2s' AS $switchback$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
-  _parcel ${code}.parcel;
+  _parcel ${code}.parcel := ${code}.withdraw(_link);
 BEGIN
-  LOOP
-    DELETE FROM ${move}.deposits
-    WHERE link = _link AND part = (SELECT part FROM ${move}.deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
-    RETURNING size, stamps, keys, epochs, counters, records, unfit, units, sequences, settled INTO _parcel;
-    IF NOT FOUND THEN
-      RETURN NULL;
-    END IF;
-    -- One from before an amendment cannot be read. Its entries are still in the outbox.
-    EXIT WHEN (_parcel.stamps::bigint[])[${buckets} + 1] = ${code}.amendment();
-  END LOOP;
-  _parcel.stamps := array_fill(NULL::bigint, ARRAY[${buckets}]) || ${code}.amendment()::bigint;
-  _ignored := ${code}.land(_link, _parcel);
+  IF _parcel.size IS NULL THEN
+    RETURN NULL;
+  END IF;
+  PERFORM ${code}.land(_link, _parcel);
   _parcel.records := NULL;
   _parcel.unfit := NULL;
   RETURN _parcel;
+END $switchback$;
+
+-- The functions of a later amendment could not read a part. A readmit waits for that amendment, so this asks for no
+-- valid fence. False if no link has a part left.
+CREATE FUNCTION ${code}.store_before_amending() RETURNS boolean
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
+DECLARE
+  _link integer := (SELECT min(link) FROM ${move}.deposits);
+  _parcel ${code}.parcel := ${code}.withdraw(_link);
+BEGIN
+  IF _parcel.size IS NOT NULL THEN
+    PERFORM pg_advisory_xact_lock_shared(${carrierLock}), set_config(${landing}, 'on', true), ${code}.lock_link(_link);
+    PERFORM ${code}.store_newer(_link, _parcel), ${code}.note_reaches(_parcel);
+    PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]) WHERE ${hasSequences};
+  END IF;
+  RETURN _link IS NOT NULL;
+END $switchback$;
+
+-- name: on_activation
+-- Under the lock that keeps out every call of ours.
+DO $switchback$ BEGIN
+  IF EXISTS (SELECT FROM ${move}.deposits) THEN
+    RAISE lock_not_available USING MESSAGE = 'a large transaction has just been deposited, and must land first';
+  END IF;
+  IF to_regclass(${earlierBacklogs}) IS NOT NULL THEN
+    EXECUTE 'INSERT INTO ' || ${codeName} || '.backlogs SELECT link, NULL, NULL, untied FROM ' || ${earlierBacklogs};
+  END IF;
 END $switchback$;
 
 -- name: add

@@ -133,6 +133,8 @@ BEGIN
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
       AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
+      AND (${isGroup} AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'

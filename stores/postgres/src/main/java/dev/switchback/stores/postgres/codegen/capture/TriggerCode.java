@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fills in triggers.sql: the functions, and the triggers that call them. */
@@ -44,7 +45,7 @@ public final class TriggerCode {
                     case LayoutCode layouts -> ofEachTable(layouts);
                     case GroupCode group -> group.capturing();
                 });
-        if (blueprint.next() != null) {
+        if (blueprint.next() != null && !blueprint.isOfAGroup()) {
             parts.add(template.render("codegen/capture/triggers#refuse_truncate"));
         }
         return String.join("\n", parts);
@@ -83,7 +84,7 @@ public final class TriggerCode {
         for (MappedTable table : blueprint.old().tables()) {
             all.add(afterWrites(table));
             if (blueprint.next() != null) {
-                all.add(noTruncate(table));
+                all.add(blueprint.isOfAGroup() ? aroundTruncate(table) : noTruncate(table));
             } else if (!blueprint.isOfAGroup() && !table.equals(blueprint.old().root())) {
                 all.add(trigger(
                         table, "switchback_truncate", "AFTER TRUNCATE", Triggers.STATEMENT, "true", "truncated()"));
@@ -152,9 +153,7 @@ public final class TriggerCode {
 
     private String afterWrites(MappedTable table) {
         String ofRow = blueprint.isOfAGroup() ? "row_written" : WrittenCode.name(blueprint, table, true);
-        // A partition's copy of a trigger has an argument of its own.
-        String arguments =
-                blueprint.isOfAGroup() && !table.table().partitioned() ? "(" + Sql.literal(table.name()) + ")" : "()";
+        String arguments = argumentsOn(table);
         String direct = Sql.join(
                         "",
                         List.of(TriggerEvent.values()),
@@ -167,6 +166,25 @@ public final class TriggerCode {
                         + moved.following(table)
                         + moved.ofStrays(table, ofRow)
                         + Sql.join("", MovedRows.EVENTS, event -> moved.byRow(table, "switchback_", event, ofRow));
+    }
+
+    /** A partition's copy of a trigger has an argument of its own. */
+    private String argumentsOn(MappedTable table) {
+        return blueprint.isOfAGroup() && !table.table().partitioned() ? "(" + Sql.literal(table.name()) + ")" : "()";
+    }
+
+    private String aroundTruncate(MappedTable table) {
+        String call = "truncating" + argumentsOn(table);
+        return trigger(table, "switchback_truncate", "BEFORE TRUNCATE", Triggers.STATEMENT, "true", call)
+                + (Objects.requireNonNull(blueprint.move()).isOld()
+                        ? ""
+                        : trigger(
+                                table,
+                                "switchback_emptied",
+                                "AFTER TRUNCATE",
+                                Triggers.STATEMENT,
+                                "true",
+                                "emptied()"));
     }
 
     private String functionOf(MappedTable table, TriggerEvent event) {

@@ -37,8 +37,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
     public static final String LIMITS = String.format(
             Locale.ROOT,
-            "TRUNCATE is refused until contract; use DELETE. From cutover until contract a transaction may write %,d rows of %d MB in all,"
-                    + " so roll back for a larger one, and cut over again. Other SQL waits while a large one is carried over.",
+            "From cutover until contract the schema may not change, and a transaction may write or truncate %,d rows of %d MB in all,"
+                    + " so roll back for those, and cut over again. Other SQL waits while a large one is carried over.",
             UNIT_RECORDS,
             UNIT_BYTES >> 20);
 
@@ -54,11 +54,15 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     /** The tables must be locked. */
     public static String onActivation(Names names) {
         return names.template()
-                .with(
-                        "dropUnused",
-                        DeferredDrops.ifAllowed(
-                                names.template().fill("DROP TABLE IF EXISTS ${move}.undone, ${move}.refused;")))
-                .render("move/move_outbox#on_activation");
+                        .with(
+                                "dropUnused",
+                                DeferredDrops.ifAllowed(
+                                        names.template().fill("DROP TABLE IF EXISTS ${move}.undone, ${move}.refused;")))
+                        .render("move/move_outbox#on_activation")
+                + "\n"
+                + names.template()
+                        .with("earlierBacklogs", Sql.literal(names.oldCode() + ".backlogs"))
+                        .render("move/move_deposits#on_activation");
     }
 
     public String fences() {

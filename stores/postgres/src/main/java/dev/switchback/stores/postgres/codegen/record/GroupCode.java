@@ -6,14 +6,17 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.KeyBatches;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.codegen.blueprint.Triggers;
+import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -145,7 +148,20 @@ public final class GroupCode implements RecordCode {
                 .with("keysOfBoth", template.render(WRITES + "keys_of_both"))
                 .with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"));
         return filled.render(WRITES + "capturing") + "\n"
-                + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"));
+                + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
+                + (moving ? "\n" + truncating(Objects.requireNonNull(blueprint.move())) : "");
+    }
+
+    private String truncating(Move move) {
+        Map<String, List<String>> children = new TreeMap<>();
+        for (LateRule rule : LateRule.of(move.transplant())) {
+            rule.parent()
+                    .ifPresent(parent -> children.computeIfAbsent(parent, _ -> new ArrayList<>())
+                            .add(rule.table()));
+        }
+        return template.with("movesWhole", WholeDatabase.isHeldBy(move.layout()))
+                .with("children", Sql.literal(Json.text(children)))
+                .render(WRITES + "truncating");
     }
 
     /** For the step that puts the functions in place. A move's old store has built its indexes beforehand, with no lock. */

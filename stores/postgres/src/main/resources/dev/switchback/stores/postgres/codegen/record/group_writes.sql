@@ -22,7 +22,8 @@ BEGIN
      FROM (%s) written GROUP BY n / ${batchSize}', ${codeName}, _m.name, _level,
     concat_ws(' UNION ALL ',
       CASE WHEN _event <> 'INSERT' THEN format(_side, _m.key, 'true', '0',
-        CASE _level WHEN 'ROW' THEN '(SELECT ($1).*)' ELSE 'old_rows' END, _m.aliases) END,
+        CASE _level WHEN 'ROW' THEN '(SELECT ($1).*)' WHEN 'TABLE' THEN _table::regclass::text ELSE 'old_rows' END,
+        _m.aliases) END,
       CASE WHEN _event <> 'DELETE' THEN format(_side, _m.key, 'false', 'pg_column_size(t.*)',
         CASE _level WHEN 'ROW' THEN '(SELECT ($2).*)' ELSE 'new_rows' END, _m.aliases) END));
 END $switchback$;
@@ -91,6 +92,44 @@ BEGIN
     _ignored := ${code}.note_step(_keys, coalesce(_old <> _new, _level = 'ROW'),
                                   _level = 'STATEMENT' AND pg_trigger_depth() = 1, current_setting(${statement}, true));
   END IF;
+END $switchback$;
+
+-- name: truncating
+-- A TRUNCATE travels as the deletion of each row. The table is locked by now, so a fresh snapshot shows them all.
+CREATE FUNCTION ${code}.truncating() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    RAISE feature_not_supported USING HINT = 'Use that level, or DELETE.',
+      MESSAGE = format('switchback: during a move, %I can be truncated only at READ COMMITTED', TG_TABLE_NAME);
+  ELSIF NOT (${isOld} OR ${movesWhole}) THEN
+    -- Tables that stayed behind may refer to it.
+    RAISE feature_not_supported USING HINT = 'Use DELETE.',
+      MESSAGE = format('switchback: %I cannot be truncated from cutover until contract', TG_TABLE_NAME);
+  END IF;
+  PERFORM ${code}.require_seen(TG_RELID::regclass::text, true), set_config(${statement}, gen_random_uuid()::text, true);
+  EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, 'DELETE', 'TABLE');
+  RETURN NULL;
+END $switchback$;
+
+-- In the new store, which has no foreign keys yet by which the server could refuse the statement, or cascade it.
+CREATE FUNCTION ${code}.emptied() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _name text := (pg_identify_object('pg_class'::regclass, coalesce(pg_partition_root(TG_RELID), TG_RELID), 0)).identity;
+  _child text;
+  _has_rows boolean;
+BEGIN
+  FOR _child IN SELECT name FROM jsonb_array_elements_text(${children}::jsonb -> _name) name
+                WHERE to_regclass(name) IS NOT NULL LOOP
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', _child) INTO _has_rows;
+    IF _has_rows THEN
+      RAISE feature_not_supported USING HINT = 'Name both in the statement. Until contract, CASCADE finds no table.',
+        MESSAGE = format('switchback: %s cannot be truncated without %s, which refers to it', _name, _child);
+    END IF;
+  END LOOP;
+  IF current_setting(${writtenLink}, true) <> '' THEN
+    PERFORM ${code}.note_step('{}', false, pg_trigger_depth() = 1, current_setting(${statement}));
+  END IF;
+  RETURN NULL;
 END $switchback$;
 
 -- name: storing

@@ -1,0 +1,6 @@
+-- For move_refreshes.sql. A materialized view's rows are as late as so many of the refreshes that each store was given.
+CREATE TABLE ${move}.refreshes (
+  name text PRIMARY KEY,
+  writer text NOT NULL,  -- of its row in pg_class, which every REFRESH writes
+  of_old bigint NOT NULL,
+  of_new bigint NOT NULL);

@@ -1,0 +1,88 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.stores.api.MaterializedViews.Age;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** While a whole database moves, a REFRESH in one store is repeated in the other. */
+class MaterializedViewsTest {
+    private static final String REFRESH = """
+            REFRESH MATERIALIZED VIEW CONCURRENTLY total; REFRESH MATERIALIZED VIEW doubled""";
+    private static final String ALL = "SELECT concat_ws(' ', (TABLE total), (TABLE doubled), (TABLE at_first))";
+
+    private MoveRig rig;
+    private Database next;
+
+    @BeforeEach
+    void start() throws SQLException {
+        rig = MoveRig.ofGroup("""
+                CREATE TABLE team (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); INSERT INTO team DEFAULT VALUES;
+                CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM team; CREATE UNIQUE INDEX ON total (count);
+                CREATE MATERIALIZED VIEW doubled AS SELECT 2 * count AS count FROM total;
+                CREATE MATERIALIZED VIEW at_first AS SELECT count(*) FROM team;
+                CREATE PROCEDURE recount() LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN %s; END'""".formatted(REFRESH));
+        next = rig.start().fill().next.getFirst();
+        rig.awaitUntil(() -> agesIn(true).equals(agesIn(false)));
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void noHandoffOvertakesOne() throws SQLException {
+        addAndRefresh();
+        rig.cutOver();
+        assertThat(next.texts(ALL)).containsExactly("2 4 1");
+
+        addAndRefresh();
+        rig.rollBack();
+        assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
+        assertThat(rig.faults()).isEmpty();
+    }
+
+    @Test
+    void theOldStoreFollowsUnaskedAfterCutover() throws SQLException {
+        rig.cutOver();
+        addAndRefresh();
+
+        rig.awaitUntil(() -> shows(rig.old, "2 4 1"));
+    }
+
+    @Test
+    void aStoreThatIsRestoredFromBeforeOneRepeatsItBeforeItServes() throws SQLException {
+        Database.Backup before = rig.backUp(rig.old);
+        addAndRefresh();
+        rig.awaitUntil(() -> shows(next, "2 4 1"));
+        addAndRefresh();
+        rig.awaitUntil(() -> shows(next, "3 6 1"));
+
+        rig.restore(before);
+
+        assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
+    }
+
+    private void addAndRefresh() throws SQLException {
+        Rig.served(rig.wrapped("INSERT INTO team DEFAULT VALUES"));
+        Rig.served(rig.wrapped("CALL recount()"));
+    }
+
+    private Set<Age> agesIn(boolean oldStore) {
+        return Set.copyOf(rig.side(oldStore).materializedViews().orElseThrow().ages());
+    }
+
+    private static boolean shows(Database store, String counts) {
+        try {
+            return store.texts(ALL).equals(List.of(counts));
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
