@@ -291,5 +291,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed, but for a move that was already cut over |
 |  | [A deleted record's value overwrote that of the record which took its key](kept-value-reached-a-later-record.md) | fixed |
 |  | [The checker took a counter that began again for a new tag](checker-took-a-new-counter-for-a-tag.md) | fixed |
-|  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | open |
+|  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | fixed |
+|  | [An unknown outcome was told while the transaction was still open](unknown-outcome-told-too-soon.md) | fixed |
+|  | [The demo used up the new server's connections](merged-pools-fill-a-server.md) | fixed |
 |  | [A group's contract stuck on null values](group-contract-null-keys.md) | fixed |

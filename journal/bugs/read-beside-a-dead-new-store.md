@@ -1,18 +1,41 @@
 # A read showed a write that a restore then took away
-Status: open. Found by `bin/torture --seed 12773 --duration 3m`, on a very busy machine. The cause is read from the run's timeline, and was not reproduced.
+Status: fixed. Found by `bin/torture --seed 12773 --duration 3m`, on a very busy machine.
 
 ## How it showed
 Ten violations of P3 on five wallets, in a group that had not been cut over. Each names a read through the port that showed more than later calls and the last reading did.
 No acknowledged write was missing.
 
-## Likely cause
-The five reads were sent 0.6 to 0.75 s before the new store was taken down, and were answered 0.01 to 0.23 s after it. So they had waited for writes to settle, and were let go,
-since before cutover reads are answered while the new store is down. Those writes had one copy, and had not been acknowledged. Eight seconds later the old store was given an earlier disk.
+## Cause
+The five reads had waited for writes to settle, and were let go when the new store died, since before cutover reads are answered while it is down. Those writes had one copy.
+Eight seconds later the old store was given an earlier disk. Routed reads never had this fault: they name their record, and only one whose last write is unsettled is refused.
+The port does not know which rows a query saw. And under traffic there always are such writes, since the first commits after the crash are what discovers it.
 
 ## Options
-| Option | Cost |
+| Option | |
 |---|---|
-| Let the checker excuse it. The promises assume that both stores do not lose the same write. | A client may have acted on what it read. |
-| Fail a read that may have seen an unsettled write while the new store is down | The port cannot tell which rows a read saw, so one write in flight would stop all reads of its link for the whole outage. |
+| Let the checker excuse it | A client may have acted on what it read. |
+| Refuse every read while the outbox has an entry | One write in flight would stop the whole database's reads until the detach. |
+| Keep a second copy in the agent | It has no disk, and a readmit may be run by another agent. That makes the fault rarer and no more. |
+| Read in the snapshot of the last round | A lone write is acknowledged with no round, so that snapshot would hide acknowledged writes. |
+| Land first and commit second, as after cutover | Production's rows would stay locked for each trip to the new store. |
+| Refuse by table | Right, but the busiest table is always among them. |
+| **By table, and by row for a lone read** | Chosen. |
 
-Neither is built, and the checker is unchanged, so a run with this order of faults still fails.
+Only the last was built.
+
+## Fix
+The agent now tells a reader at once that the new store is down, and the port asks the old store for an alibi.
+
+- **By table.** A transaction's locks tell which tables it has used, but a function's exception block gives those up and keeps what it read. The counts of scans outlast that, but miss a
+  parallel worker's. So both are read. The counts run on until the server flushes them, which can blame a transaction for an earlier one, so each question forces a flush.
+- **By row.** PostgreSQL keeps an account of what a SERIALIZABLE transaction has read, and of where it looked in vain. A lone read runs again as one. A second transaction reads
+  the unsettled records, and the two accounts are compared. A search of any other index than the key's counts as a meeting, because the value that a write replaced is gone.
+  A block is not run so: one snapshot for all its statements could hide a later commit from it.
+
+Results are held up to 8 MB meanwhile, since the question can be put only once they are whole. With both stores up the same question spares a round for a transaction that wrote only tables that stay.
+
+## What it costs
+While writes are left unsettled, scans of their tables and blocks that use those get `40001`. So does an error, since a failed transaction can be asked nothing.
+
+## Test
+`ReadsInAnOutageIT`, for an update in a dataset and a delete in a group. Before the fix it was shown the write.

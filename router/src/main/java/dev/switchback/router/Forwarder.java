@@ -4,10 +4,12 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Backoff;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatasetRoutes;
@@ -131,7 +133,7 @@ final class Forwarder {
         private final Backoff backoff = new Backoff(limits.retryFor());
         private final String path;
         private final Safety safety;
-        private final Budget.Share share;
+        final Budget.Share share;
         private Duration passOverAfter = REFUSING_BEFORE_NEXT_AGENT;
         private @Nullable Problem ofOtherStore;
         private int agentsSkipped;
@@ -157,6 +159,11 @@ final class Forwarder {
 
         /** Equal for the calls that are likely to be turned away together. */
         abstract Object target();
+
+        /** Ends once a read would show what became of a write whose answer is lost. */
+        Future<?> untilReadsTell() {
+            return Future.succeededFuture();
+        }
 
         void served() {
             paced.release(List.of(target(), safety));
@@ -226,8 +233,9 @@ final class Forwarder {
 
         private void lost(String why, int skip) {
             if (write()) {
-                result.fail(new ProblemException(
-                        504, "outcome_unknown", "the write may or may not have been applied: " + why));
+                untilReadsTell()
+                        .onComplete(_ -> result.fail(new ProblemException(
+                                504, "outcome_unknown", "the write may or may not have been applied: " + why)));
             } else {
                 lostOnce = true;
                 agentsSkipped += skip;
@@ -310,6 +318,21 @@ final class Forwarder {
         @Override
         Object target() {
             return new ShardKey(call.dataset(), stamped.shard());
+        }
+
+        /** A move's new store may still hold it open for an agent that is gone, though the old one has taken it. */
+        @Override
+        Future<?> untilReadsTell() {
+            LayoutId old = current.layouts().getFirst().id();
+            if (current.slicing().target() == null
+                    || stamped.routes().stream()
+                            .allMatch(route -> route.authority().equals(old))) {
+                return super.untilReadsTell();
+            }
+            PortRequest outlast =
+                    new PortRequest(call.dataset(), stamped.shard(), List.of(), new PortRequest.Outlast());
+            return ask(call.dataset(), stamped.shard(), PortRequest.PATH, Safety.READ, outlast, share)
+                    .timeout(limits.retryFor());
         }
 
         private void followStore(List<Route> inStore) {

@@ -50,7 +50,7 @@ final class PortCluster implements PortFleet {
         Safety safety = switch (request.question()) {
             case PortRequest.Land _ -> Safety.WRITE;
             case PortRequest.Decide _ -> Safety.SETTLE;
-            case PortRequest.Routes _, PortRequest.Pass _, PortRequest.Vouch _ -> Safety.READ;
+            case PortRequest.Routes _, PortRequest.Pass _, PortRequest.Vouch _, PortRequest.Outlast _ -> Safety.READ;
         };
         return onLoop(share -> {
             Epoch shapedAt = routes.of(request.dataset()).shapedAt();

@@ -7,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
@@ -68,6 +69,22 @@ class MoveTest extends RouterFixture {
                 .toList();
         assertThat(requests).extracting(DataRequest::shard).containsExactly(LINK, 2);
         assertThat(requests).extracting(DataRequest::authority).containsExactly(ORIGINAL, SPLIT);
+    }
+
+    @Test
+    void afterCutoverAnUnknownOutcomeIsToldOnlyOnceAReadWouldShowIt() throws IOException {
+        start(patient());
+        announce(5, people(5, slicing(3).towards(slicing(5)), 4, SPLIT));
+        agent.willAnswer(DataReply.failed(504, "outcome_unknown", "the connection broke"));
+        CompletableFuture<HttpServerRequest> outlasting = agent.willHold();
+        CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
+
+        CompletableFuture.anyOf(outlasting, write).join();
+        assertThat(write).isNotDone();
+        assertThat(outlasting.join().path()).isEqualTo(PortRequest.PATH);
+        FakeServer.reply(outlasting.join(), new DataReply.Served(List.of()));
+
+        assertProblem(write.join(), 504, "outcome_unknown");
     }
 
     @Test

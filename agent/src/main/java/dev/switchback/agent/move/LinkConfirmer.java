@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,11 +36,16 @@ final class LinkConfirmer implements Confirmer {
     /** Less than a router gives one try, so that the reason reaches the client. It may ask again. */
     private static final Duration ONE_TRY = Duration.ofSeconds(2);
 
+    /** A failure that is over sooner, such as one broken connection, is no outage to a reader. */
+    private static final Duration HICCUP = Duration.ofMillis(250);
+
     private final Ends ends;
     private final Courier courier;
     private final boolean detached;
+    private final boolean maySuspend;
 
-    LinkConfirmer(Ends ends, boolean detached) {
+    LinkConfirmer(Ends ends, boolean detached, boolean maySuspend) {
+        this.maySuspend = maySuspend;
         this.ends = ends;
         this.courier = ends.courier();
         this.detached = detached;
@@ -127,22 +134,31 @@ final class LinkConfirmer implements Confirmer {
         }
     }
 
+    /** For a router that is about to say that an outcome is unknown. It blocks. */
+    DataReply outlastHolders() {
+        return detached || ends.resolver().drain(ONE_TRY).isPresent()
+                ? SETTLED
+                : mirrorUnavailable(ends.next().name() + " has a commit that has yet to end");
+    }
+
     /** For an SQL transaction that has read or committed in the old store. It may block. A reader waits for no store that is down. */
     DataReply settle(SettleRequest request) throws InterruptedException {
-        boolean failing = courier.trouble().isPresent();
-        if (failing && !request.concernsWrites()) {
-            return SETTLED;
-        }
+        boolean isOfReader = !request.concernsWrites();
+        boolean failing = !isOfReader && courier.trouble().isPresent();
         BooleanSupplier progress = courier.outage().progress();
         Outbox.Taken taken;
         try {
-            taken = courier.settle(failing ? ONE_TRY.dividedBy(8) : ONE_TRY).get();
-        } catch (ExecutionException late) {
-            if (progress.getAsBoolean()) {
-                return BACKLOG;
+            CompletableFuture<Outbox.Taken> round = courier.settle(failing ? ONE_TRY.dividedBy(8) : ONE_TRY);
+            if (isOfReader && !endsWithMirrorUp(round)) {
+                return DataReply.failed(
+                        409,
+                        maySuspend ? SettleRequest.AWAITS_SUSPENSION : SettleRequest.MIRROR_DOWN,
+                        "the other store is down" + because());
             }
-            return courier.trouble().isPresent() && !request.concernsWrites()
-                    ? SETTLED
+            taken = round.get();
+        } catch (ExecutionException late) {
+            return progress.getAsBoolean()
+                    ? BACKLOG
                     : mirrorUnavailable("the other store has not confirmed it" + because());
         }
         if (request.part().epochs().stream()
@@ -150,6 +166,18 @@ final class LinkConfirmer implements Confirmer {
             return request.transaction() != 0 ? unknown(restarted()) : DataReply.failed(409, "stale_read", restarted());
         }
         return SETTLED;
+    }
+
+    private boolean endsWithMirrorUp(CompletableFuture<?> round) throws InterruptedException, ExecutionException {
+        while (courier.trouble().isEmpty() || courier.outage().lasting(HICCUP).isEmpty()) {
+            try {
+                round.get(HICCUP.toMillis() / 4, TimeUnit.MILLISECONDS);
+                return true;
+            } catch (TimeoutException stillUnderWay) {
+                // The outage may have begun since.
+            }
+        }
+        return false;
     }
 
     DataReply stale() {

@@ -15,6 +15,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Standing;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,10 @@ public final class LinkTraffic implements Serving {
         boolean detached = LinkWork.stage(orders) == MigrationOrders.Stage.DETACHED;
         this.admission = shared.admission();
         this.latency = shared.latency();
-        this.ofOld = new LinkConfirmer(ends, detached);
+        this.ofOld = new LinkConfirmer(
+                ends,
+                detached,
+                Objects.requireNonNull(orders.migration()).plan().whenDown() == WhenDown.SUSPEND);
         for (End end : detached ? List.of(ends.old()) : ends.both()) {
             Confirmer confirmer = end.equals(ends.old()) ? ofOld : new NewStoreConfirmer(ends, orders.slicing());
             traffic.put(
@@ -92,6 +96,7 @@ public final class LinkTraffic implements Serving {
                                 ? CompletableFuture.completedFuture(new DataReply.Served(List.of()))
                                 : apart(routes));
             case PortRequest.Decide(var seal) -> apart(() -> new DataReply.Decided(commit.decide(seal)));
+            case PortRequest.Outlast _ -> apart(ofOld::outlastHolders);
             // Not apart, whose 503 would have it sent again.
             case PortRequest.Land(var sealed) ->
                 timed(admission.admit(

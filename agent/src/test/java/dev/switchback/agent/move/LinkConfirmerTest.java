@@ -34,7 +34,7 @@ class LinkConfirmerTest {
     @Test
     void aReaderWaitsForABacklogButNotForAStoreThatIsDown() throws InterruptedException {
         assertThat(settle(true, 0)).isEqualTo(Confirmer.BACKLOG);
-        assertThat(settle(false, 0)).isInstanceOf(DataReply.Served.class);
+        assertThat(((DataReply.Failed) settle(false, 0)).problem().code()).isEqualTo(SettleRequest.MIRROR_DOWN);
     }
 
     private static DataReply settle(boolean mirrorIsUp, long transaction) throws InterruptedException {
@@ -44,7 +44,7 @@ class LinkConfirmerTest {
                 new Courier(own, mirror, "leave-0", Thread.ofPlatform().daemon()::start);
         Ends ends = new Ends(0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null);
         try {
-            return new LinkConfirmer(ends, false)
+            return new LinkConfirmer(ends, false, false)
                     .settle(new SettleRequest(
                             "people", LAYOUT, new SqlTicket.Part(0, List.of(new Epoch(1))), transaction, false));
         } finally {

@@ -20,7 +20,8 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
         @JsonSubTypes.Type(value = Pass.class, name = "pass"),
         @JsonSubTypes.Type(value = Vouch.class, name = "vouch"),
         @JsonSubTypes.Type(value = Land.class, name = "land"),
-        @JsonSubTypes.Type(value = Decide.class, name = "decide")
+        @JsonSubTypes.Type(value = Decide.class, name = "decide"),
+        @JsonSubTypes.Type(value = Outlast.class, name = "outlast")
     })
     public sealed interface Question {}
 
@@ -38,4 +39,7 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
 
     /** Safe to repeat. The reply is {@link DataReply.Decided}. */
     public record Decide(Seal seal) implements Question {}
+
+    /** Waits until all that is sealed now has ended. The reply is {@link DataReply.Served}. */
+    public record Outlast() implements Question {}
 }

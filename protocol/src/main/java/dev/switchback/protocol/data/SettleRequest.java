@@ -9,6 +9,8 @@ import dev.switchback.protocol.LayoutId;
  * <ul>
  *   <li>{@code Served}, with no results: it is settled.
  *   <li>409 {@code stale_read}: it wrote nothing, and what it read may not be shown. Run it again.
+ *   <li>409 {@link #MIRROR_DOWN} or {@link #AWAITS_SUSPENSION}: it wrote nothing, and may be shown only what it can
+ *       tell has settled. It is told at once, since most reads can.
  *   <li>503: ask again. 504: it will never be known.
  * </ul>
  *
@@ -18,6 +20,11 @@ import dev.switchback.protocol.LayoutId;
 public record SettleRequest(String dataset, LayoutId layout, SqlTicket.Part part, long transaction, boolean probe) {
     /** The code of a 503 that says to ask again, because the other store is well and is working through earlier writes. */
     public static final String BACKLOG = "backlog";
+
+    public static final String MIRROR_DOWN = "mirror_down";
+
+    /** The other store is down, and a probe that is asked again will succeed in a few seconds. */
+    public static final String AWAITS_SUSPENSION = "awaits_suspension";
 
     public static final String PATH = "/v1/settle";
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a store's {@code enter} gives.
  *
  * @param layout outside a move there is none
+ * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
@@ -18,6 +19,7 @@ record GateEntry(
         boolean checksEveryCommit,
         @Nullable LayoutId layout,
         boolean old,
+        boolean givesAlibis,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {

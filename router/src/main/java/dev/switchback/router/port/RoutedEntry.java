@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.router.sql.Entry;
@@ -15,6 +16,7 @@ final class RoutedEntry implements Entry {
     private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
+    private final Alibis alibis;
     private final String outwaitOrphansSql;
     private final String beforeCommitSql;
     private final String sealSql;
@@ -34,6 +36,7 @@ final class RoutedEntry implements Entry {
         StoreCalls calls = new StoreCalls(dataset);
         List<Integer> links = mirrored.stream().map(GateEntry.LinkState::link).toList();
         this.unsettledSql = calls.unsettled(links);
+        this.alibis = admission.givesAlibis() ? calls.alibis(links) : Alibis.NONE;
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
         this.sealSql = calls.seal(admission.gaps());
@@ -76,8 +79,21 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public CompletableFuture<?> settleReads() {
-        return shared.settlements().ofReads(reads());
+    public CompletableFuture<Boolean> settleReads(boolean insists) {
+        return shared.settlements().ofReads(reads(), insists);
+    }
+
+    @Override
+    public Alibis alibis() {
+        return alibis;
+    }
+
+    @Override
+    public CompletableFuture<?> outlastHolders() {
+        return CompletableFuture.allOf(mirrored.stream()
+                .map(link -> new PortRequest(dataset, link.link(), List.of(), new PortRequest.Outlast()))
+                .map(shared.cluster()::ask)
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** The new store shows nothing that the old one lacks. */

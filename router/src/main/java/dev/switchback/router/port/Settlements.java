@@ -53,7 +53,7 @@ final class Settlements {
                             Stream.concat(
                                     writes.stream(),
                                     reads.stream().filter(read -> !written.contains(new LinkOf(read)))),
-                            this::settle);
+                            this::insistOn);
                 }));
     }
 
@@ -79,8 +79,34 @@ final class Settlements {
                                 CompletableFuture.failedFuture(failure instanceof TimeoutException ? last : failure));
     }
 
-    CompletableFuture<?> ofReads(List<SettleRequest> reads) {
-        return refusing("40001", "what was read may not be in both stores: ", allOf(reads.stream(), this::settle));
+    /** False if a new store is down. */
+    CompletableFuture<Boolean> ofReads(List<SettleRequest> reads, boolean insists) {
+        return refusing(
+                "40001",
+                "what was read may not be in both stores: ",
+                reads.stream()
+                        .map(read -> (insists ? insistOn(read) : settle(read))
+                                .thenApply(_ -> true)
+                                .exceptionallyCompose(failure -> hasCode(failure, SettleRequest.MIRROR_DOWN)
+                                                || hasCode(failure, SettleRequest.AWAITS_SUSPENSION)
+                                        ? CompletableFuture.completedFuture(false)
+                                        : CompletableFuture.failedFuture(failure)))
+                        .reduce(
+                                CompletableFuture.completedFuture(true),
+                                (one, other) -> one.thenCombine(other, Boolean::logicalAnd)));
+    }
+
+    /** A reader waits for a suspension as a writer does. */
+    private CompletableFuture<Void> insistOn(SettleRequest request) {
+        return settle(request)
+                .exceptionallyCompose(failure -> hasCode(failure, SettleRequest.AWAITS_SUSPENSION)
+                        ? settle(new SettleRequest(request.dataset(), request.layout(), request.part(), 0, true))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean hasCode(Throwable failure, String code) {
+        return causeOf(failure) instanceof ProblemException known
+                && known.problem().code().equals(code);
     }
 
     private static Stream<SettleRequest> requests(List<String> notes, boolean probe) {
@@ -107,23 +133,21 @@ final class Settlements {
         Wait wait = new Wait(
                 request.dataset(), request.layout(), request.part(), request.concernsWrites(), request.probe());
         return calls.call(wait, () -> cluster.settle(request).thenAccept(_ -> {}))
-                .exceptionallyCompose(failure -> causeOf(failure) instanceof ProblemException late
-                                && late.problem().code().equals(SettleRequest.BACKLOG)
-                                && !request.probe()
-                                && !patience.isOver()
-                        ? settle(request, patience)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> hasCode(failure, SettleRequest.BACKLOG) && !request.probe() && !patience.isOver()
+                                ? settle(request, patience)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static <T> CompletableFuture<Void> allOf(Stream<T> each, Function<T, CompletableFuture<?>> call) {
         return CompletableFuture.allOf(each.map(call).toArray(CompletableFuture<?>[]::new));
     }
 
-    private static CompletableFuture<?> refusing(String sqlState, String message, CompletableFuture<Void> wait) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        var _ = wait.whenComplete((_, failure) -> {
+    private static <T> CompletableFuture<T> refusing(String sqlState, String message, CompletableFuture<T> wait) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var _ = wait.whenComplete((value, failure) -> {
             if (failure == null) {
-                result.complete(null);
+                result.complete(value);
             } else {
                 String why = causeOf(failure) instanceof ProblemException known
                         ? known.problem().detail()

@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.router.sql.Entry;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -11,6 +12,11 @@ record StoreCalls(String dataset) {
 
     String unsettled(List<Integer> links) {
         return ofLinks("unsettled", links);
+    }
+
+    Entry.Alibis alibis(List<Integer> links) {
+        return new Entry.Alibis(
+                onLinks("met_unsettled_table", links), function("keep_spots()"), onLinks("met_unsettled_row", links));
     }
 
     String outwaitOrphans(List<Integer> links) {
@@ -34,8 +40,11 @@ record StoreCalls(String dataset) {
     }
 
     private String ofLinks(String name, List<Integer> links) {
-        return "SELECT "
-                + function(links.stream().map(String::valueOf).collect(Collectors.joining(",", name + "('{", "}')")));
+        return "SELECT " + onLinks(name, links);
+    }
+
+    private String onLinks(String name, List<Integer> links) {
+        return function(links.stream().map(String::valueOf).collect(Collectors.joining(",", name + "('{", "}')")));
     }
 
     private String function(String call) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.switchback.pgwire.Diagnostic;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,10 @@ final class Answer {
     }
 
     boolean isFalse() {
-        return text().equals("\0");
+        return isFalse(0);
+    }
+
+    boolean isFalse(int column) {
+        return !rows.isEmpty() && Arrays.equals(rows.getFirst().get(column), new byte[1]);
     }
 }

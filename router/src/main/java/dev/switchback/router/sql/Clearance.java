@@ -2,7 +2,6 @@ package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,7 @@ final class Clearance {
     private long cleared;
 
     private boolean asksAhead;
+    private boolean insists;
     private @Nullable Waiter waiter;
     private @Nullable Diagnostic refusal;
 
@@ -90,6 +90,14 @@ final class Clearance {
         wake();
     }
 
+    /** After a refusal because the new store is down, for reads that have no alibi. */
+    void insist(Runnable then, Consumer<Diagnostic> otherwise) {
+        insists = true;
+        refusal = null;
+        asked = cleared;
+        await(then, otherwise);
+    }
+
     /** The transaction has been given up. */
     void forgetWaiter() {
         waiter = null;
@@ -101,12 +109,11 @@ final class Clearance {
         }
         long covered = reads;
         asked = covered;
-        CompletableFuture<Boolean> call = entry.mode() == Entry.Mode.NEW
-                ? entry.vouch()
-                : entry.settleReads().thenApply(_ -> true);
+        boolean inNew = entry.mode() == Entry.Mode.NEW;
+        Diagnostic denial = inNew ? PortErrors.NOT_VOUCHED : PortErrors.ONE_COPY;
         loop.await(
-                call,
-                granted -> answer(covered, granted ? null : PortErrors.NOT_VOUCHED),
+                inNew ? entry.vouch() : entry.settleReads(insists),
+                granted -> answer(covered, granted ? null : denial),
                 failure -> answer(covered, PortErrors.of(failure)));
     }
 

@@ -120,6 +120,9 @@ final class Conversation implements Transactions.Host {
 
     /** Where the port itself waits for the server, what it goes on to do will meet the refusal too, if it can go on. */
     private void refuseToShow(Transaction transaction, Diagnostic refusal) {
+        if (refusal.equals(PortErrors.ONE_COPY) && replies.isFull() && replies.holdMore() && !eager) {
+            return;
+        }
         if (!paused && !inbox.isMidMessage() && !replies.isMidMessage()) {
             transactions.refuseUncleared(transaction, refusal, this::resume);
         } else if (!paused || copying || replies.isFull()) {

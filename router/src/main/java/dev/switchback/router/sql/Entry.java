@@ -60,8 +60,29 @@ public interface Entry {
      */
     String unsettledSql();
 
-    /** In {@link Mode#OLD}: completes once all that had committed before this call has settled, or the new store is down. */
-    CompletableFuture<?> settleReads();
+    /**
+     * In {@link Mode#OLD}: true once all that had committed before this call has settled, and false if the new store is down.
+     *
+     * @param insists it then waits for a suspension, if one is on its way
+     */
+    CompletableFuture<Boolean> settleReads(boolean insists);
+
+    /** In {@link Mode#OLD}: how to tell that a read needs no settling. */
+    Alibis alibis();
+
+    /**
+     * Three expressions. Each is plain {@code true} where the store has an earlier release's functions.
+     *
+     * @param metTable false if the open transaction has used no table that has an unsettled write
+     * @param keepSpots notes what the open transaction has read, if that is serializable
+     * @param metRow in the next transaction, which must be serializable too: false if that was no unsettled record
+     */
+    record Alibis(String metTable, String keepSpots, String metRow) {
+        public static final Alibis NONE = new Alibis("true", "true", "true");
+    }
+
+    /** In {@link Mode#NEW}: ends once a read would show what became of each transaction that is sealed now. */
+    CompletableFuture<?> outlastHolders();
 
     /** In {@link Mode#NEW}: whether the old store was still the new one's mirror at some moment after this call. */
     CompletableFuture<Boolean> vouch();

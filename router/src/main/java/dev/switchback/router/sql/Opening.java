@@ -19,13 +19,19 @@ final class Opening {
         server.run(Slot.COMMIT, TransactionEnd.COMMIT).onFailure(failed);
     }
 
-    static void send(Block block, Kind first, Upstream server, Entry entry, Consumer<Diagnostic> failed) {
+    static void send(Block block, Kind first, Transaction transaction, Consumer<Diagnostic> failed) {
+        Upstream server = transaction.server;
+        Entry entry = transaction.entry;
         // A dump would hold up a handoff for hours. The old store can go on serving its snapshot, as the new one
         // cannot.
         // With no move its reads wait for nothing, so it must have that snapshot before one can start.
         boolean letsGo = block.readsOneSnapshot()
                 && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && first != Kind.SETUP));
-        server.run(Slot.BEGIN, block.beginSql()).onFailure(failed);
+        server.run(Slot.BEGIN, transaction.isWatched ? Alibi.BEGIN_WATCHED : block.beginSql())
+                .onFailure(failed);
+        if (transaction.isWatched) {
+            Alibi.preferIndexes(server, failed);
+        }
         if (letsGo) {
             server.run("SAVEPOINT switchback").onFailure(failed);
         }

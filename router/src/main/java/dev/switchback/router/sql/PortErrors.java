@@ -28,6 +28,10 @@ final class PortErrors {
     static final Diagnostic NOT_VOUCHED = of(
             SqlState.SERIALIZATION_FAILURE,
             "the store has lost the authority; the transaction had no effect, so try it again");
+    static final Diagnostic ONE_COPY = of(
+            SqlState.SERIALIZATION_FAILURE,
+            "the new store is down, and this may show a write that only the old one has;"
+                    + " read by key outside a block, or try again once that store is back or detached");
     static final Diagnostic STOPPING = of(SqlState.ADMIN_SHUTDOWN, "this router is stopping; connect to another");
 
     private PortErrors() {}

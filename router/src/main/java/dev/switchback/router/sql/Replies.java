@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replies {
     private static final int NONE = -1;
+    private static final int MOST_HELD_BYTES = 8 << 20;
 
     private final Channel client;
     private final List<byte[]> notifications = new ArrayList<>(0);
@@ -30,6 +31,7 @@ final class Replies {
 
     private Map<String, String> toldParameters = Map.of();
     private boolean hasFailed;
+    private boolean holdsMore;
     private boolean midMessage;
     private boolean sentPartOfMessage;
 
@@ -59,7 +61,14 @@ final class Replies {
     }
 
     boolean isFull() {
-        return held != null && held.readableBytes() > Buffers.FULL_BYTES;
+        return held != null && held.readableBytes() > (holdsMore ? MOST_HELD_BYTES : Buffers.FULL_BYTES);
+    }
+
+    /** Until the request ends, for results that can be cleared only once they are whole. Says whether that is new. */
+    boolean holdMore() {
+        boolean isNew = !holdsMore;
+        holdsMore = true;
+        return isNew;
     }
 
     long heldBytes() {
@@ -201,7 +210,7 @@ final class Replies {
         toldParameters = parameters;
         releaseNotifications();
         Backend.ready(held(), status);
-        hasFailed = false;
+        hasFailed = holdsMore = false;
         send(true);
         sentResult = true;
         descriptions.added = descriptions.sent = notices.added = notices.sent = 0;

@@ -35,6 +35,9 @@ final class Transaction {
     /** It has been sealed, or is about to be, so it must be seen to its end even if the client leaves. */
     boolean isHeld;
 
+    /** See {@link Alibi}. */
+    boolean isWatched;
+
     boolean hasRun;
 
     /** If not, a statement of the port's might take it too early for a SET TRANSACTION or a LOCK. */

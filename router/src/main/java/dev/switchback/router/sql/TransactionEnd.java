@@ -15,8 +15,6 @@ final class TransactionEnd {
     static final String COMMIT = "COMMIT";
     static final String ROLLBACK = "ROLLBACK";
 
-    private static final String WROTE = "SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
-
     interface Host {
         /** The tag is null if there was an error. */
         void ended(@Nullable String tag);
@@ -29,6 +27,9 @@ final class TransactionEnd {
 
         /** Says whether the transaction has been taken back, to run again where the authority now is. */
         boolean startsOver(Diagnostic refusal);
+
+        /** Says whether it has been taken back, to run again for an {@link Alibi}. */
+        boolean startsOverWatched();
 
         void close(Diagnostic why);
     }
@@ -102,7 +103,7 @@ final class TransactionEnd {
     void sendCommit() {
         List<Answer> steps = new ArrayList<>(3);
         if (transaction.mode() == Entry.Mode.OLD && transaction.notes.isEmpty() && transaction.hasRun) {
-            wrote = server.run(Slot.WROTE, WROTE);
+            wrote = Alibi.beforeCommit(transaction);
             steps.add(wrote);
         }
         String before = transaction.entry.beforeCommitSql(inBlock);
@@ -137,7 +138,8 @@ final class TransactionEnd {
             if (failure != null) {
                 transaction.clearance.noteResult();
                 report(failure);
-            } else if (unsettled != null && unsettled.isFalse()) {
+            } else if ((unsettled != null && unsettled.isFalse())
+                    || (verb.equals(COMMIT) && transaction.notes.isEmpty() && wrote != null && wrote.isFalse(1))) {
                 transaction.clearance.noteAllCleared();
             }
             if (transaction.standbysMayLackIt
@@ -237,19 +239,46 @@ final class TransactionEnd {
 
     private void awaitClearance(@Nullable String tag) {
         transaction.clearance.await(() -> finish(tag), refusal -> {
-            if (COMMIT.equals(tag) && (wrote == null || !wrote.isFalse())) {
-                // It may have written tables that do not move, so it must not be tried again blindly.
-                withdraw(PortErrors.unknownOutcome(refusal.message()));
-                finish(null);
-            } else if (ROLLBACK.equals(tag) && !replies.holdsResult()) {
-                // Only counts of rows were left to clear, and nothing has come of those.
-                transaction.clearance.noteWithdrawn();
-                finish(tag);
+            if (refusal.equals(PortErrors.ONE_COPY)) {
+                seekAlibi(tag);
             } else {
-                withdraw(refusal);
-                finish(null);
+                refuseResults(tag, refusal);
             }
         });
+    }
+
+    private void seekAlibi(@Nullable String tag) {
+        Runnable insist = () -> {
+            transaction.stage = Stage.ENDED;
+            transaction.clearance.insist(() -> finish(tag), refusal -> refuseResults(tag, refusal));
+        };
+        boolean isLoneRead = !inBlock && COMMIT.equals(tag) && wroteNothing();
+        if (isLoneRead && transaction.isWatched && server.isConnected()) {
+            // So that the server's loss is met as in an open transaction.
+            transaction.stage = Stage.OPEN;
+            Alibi.ofRows(transaction, insist);
+        } else if (!isLoneRead || transaction.isWatched || !host.startsOverWatched()) {
+            insist.run();
+        }
+    }
+
+    private boolean wroteNothing() {
+        return wrote != null && wrote.isFalse();
+    }
+
+    private void refuseResults(@Nullable String tag, Diagnostic refusal) {
+        if (COMMIT.equals(tag) && !wroteNothing()) {
+            // It may have written tables that do not move, so it must not be tried again blindly.
+            withdraw(PortErrors.unknownOutcome(refusal.message()));
+            finish(null);
+        } else if (ROLLBACK.equals(tag) && !replies.holdsResult()) {
+            // Only counts of rows were left to clear, and nothing has come of those.
+            transaction.clearance.noteWithdrawn();
+            finish(tag);
+        } else {
+            withdraw(refusal);
+            finish(null);
+        }
     }
 
     private void finish(@Nullable String tag) {

@@ -45,6 +45,7 @@ final class Transactions {
     private Block blockAtStart = Block.NONE;
     private @Nullable Transaction open;
     private boolean nextIsBare;
+    private boolean nextIsWatched;
     private boolean runsAgain;
 
     // Of the request.
@@ -82,7 +83,7 @@ final class Transactions {
 
     void noteRequestOver() {
         tries = 0;
-        hasLostServer = hasOutwaitedOrphans = nextIsBare = runsAgain = false;
+        hasLostServer = hasOutwaitedOrphans = nextIsBare = nextIsWatched = runsAgain = false;
         endReplay();
     }
 
@@ -97,6 +98,8 @@ final class Transactions {
         boolean bare = !block.isOpen() && (nextIsBare || takesNoBlock);
         if (open == null) {
             open = new Transaction(loop, server, entry, Stage.BARE);
+            open.isWatched = nextIsWatched;
+            nextIsWatched = false;
             blockAtStart = block;
             replies.beginTransaction(runsAgain);
             runsAgain = false;
@@ -110,7 +113,7 @@ final class Transactions {
                 hasOutwaitedOrphans = true;
                 Opening.outwaitOrphans(server, entry, this::failedAtOrphans);
             }
-            Opening.send(block, kind, server, entry, this::failedAtGate);
+            Opening.send(block, kind, transaction, this::failedAtGate);
         } else if (entry.mode() == Entry.Mode.NEW && transaction.stage == Stage.OPEN) {
             outwaitOrphansAgain(transaction, kind);
         }
@@ -328,9 +331,16 @@ final class Transactions {
 
     /** The client may not see what the open transaction has read, so that runs again elsewhere, or fails. */
     void refuseUncleared(Transaction transaction, Diagnostic refusal, Runnable then) {
-        if (startsOverElsewhere(refusal)) {
-            return;
+        if (refusal.equals(PortErrors.ONE_COPY) && transaction.stage == Stage.OPEN) {
+            host.pause();
+            Alibi.ofTables(
+                    transaction, () -> transaction.clearance.insist(then, last -> withdraw(transaction, last, then)));
+        } else if (!startsOverElsewhere(refusal)) {
+            withdraw(transaction, refusal, then);
         }
+    }
+
+    private void withdraw(Transaction transaction, Diagnostic refusal, Runnable then) {
         replies.withdrawResults();
         host.forgetReplies();
         transaction.clearance.noteWithdrawn();
@@ -375,8 +385,17 @@ final class Transactions {
             }
 
             @Override
+            public boolean startsOverWatched() {
+                nextIsWatched = canStartOver();
+                if (nextIsWatched) {
+                    startOver();
+                }
+                return nextIsWatched;
+            }
+
+            @Override
             public void close(Diagnostic why) {
-                host.close(why);
+                closeOnceReadsTell(why);
             }
         };
         return new TransactionEnd(loop, transaction, replies, told, block.isOpen(), completesQuery);
@@ -400,11 +419,23 @@ final class Transactions {
                 host.close(said == null ? PortErrors.STORE_LOST : said);
             }
         } else if (stage != Stage.ENDED) {
-            host.close(
+            closeOnceReadsTell(
                     PortErrors.unknownOutcome(said == null ? "the connection to the store was lost" : said.message()));
         } else if (open == null) {
             lostBetweenTransactions(said, mayGoOn);
         }
+    }
+
+    /** The new store may not have noticed that a sealed transaction has lost its holder, and would let the client read past it. */
+    private void closeOnceReadsTell(Diagnostic why) {
+        Transaction transaction = open;
+        if (transaction == null || transaction.stage != Stage.LANDING) {
+            host.close(why);
+            return;
+        }
+        transaction.giveUp();
+        host.pause();
+        loop.await(transaction.entry.outlastHolders(), _ -> host.close(why), _ -> host.close(why));
     }
 
     private void lostBetweenTransactions(@Nullable Diagnostic said, boolean mayGoOn) {

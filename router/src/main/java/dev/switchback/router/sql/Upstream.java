@@ -116,6 +116,10 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         return status == Backend.FAILED && !hasRunSinceReady;
     }
 
+    boolean isConnected() {
+        return !dropped;
+    }
+
     boolean isRunningForClient() {
         return dues.hasClients();
     }

@@ -91,7 +91,7 @@ class RoutedDatabasesTest {
     void readersShareOnlyCallsThatBeginAfterTheyAsk() {
         Entry entry = enter("orders.0of2", true, true);
         List<CompletableFuture<?>> waits = IntStream.range(0, 10)
-                .<CompletableFuture<?>>mapToObj(_ -> entry.settleReads())
+                .<CompletableFuture<?>>mapToObj(_ -> entry.settleReads(false))
                 .toList();
 
         IntStream.range(0, 3).forEach(_ -> cluster.serve());
@@ -179,6 +179,7 @@ class RoutedDatabasesTest {
                 false,
                 old ? OLD : NEW,
                 old,
+                true,
                 0,
                 old ? null : Token.hashOf(pass),
                 List.of(new GateEntry.LinkState(0, open, false, EPOCHS)));

@@ -125,6 +125,24 @@ class HolderTest extends PortFixture {
         }
     }
 
+    /** The server may not know yet that the connection is lost. */
+    @Test
+    void anUnknownOutcomeIsToldOnlyOnceAReadWouldShowIt() throws Exception {
+        router.hold("outlastHolders");
+        try (RawClient client = client().send(query(WRITE))) {
+            var _ = router.awaitHeld("land");
+            store.terminateSessions();
+            await(() ->
+                    router.calls.contains("outlastHolders") || port.sessions().isEmpty());
+            assertThat(port.sessions()).hasSize(1);
+            assertSilent(client);
+
+            router.awaitHeld("outlastHolders").complete(true);
+
+            assertThat(client.read()).isEqualTo("E:08007 closed");
+        }
+    }
+
     @Test
     void neitherACancelNorTheClientsLeavingStopsALanding() throws Exception {
         RawClient client = client().send(query(WRITE));

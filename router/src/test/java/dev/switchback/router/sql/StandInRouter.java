@@ -179,8 +179,18 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public CompletableFuture<?> settleReads() {
+        public CompletableFuture<Boolean> settleReads(boolean insists) {
             return call("settleReads", true);
+        }
+
+        @Override
+        public Alibis alibis() {
+            return Alibis.NONE;
+        }
+
+        @Override
+        public CompletableFuture<?> outlastHolders() {
+            return call("outlastHolders", true);
         }
 
         @Override

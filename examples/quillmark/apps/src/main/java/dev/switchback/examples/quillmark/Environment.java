@@ -14,6 +14,7 @@ import javax.sql.DataSource;
 /** The settings of both programs, from environment variables. */
 final class Environment {
     private static final int MOST_CONNECTIONS = 20;
+    private static final int MOST_IN_ALL_POOLS = 40;
     private static final int IDLE_CONNECTIONS = 5;
     private static final int CONNECTION_TIMEOUT_MILLIS = 3000;
 
@@ -36,7 +37,15 @@ final class Environment {
 
     /** A pool for each {@code postgresql://user:password@host:port/database}. One URL may list several hosts. */
     static List<DataSource> pools(String variable) {
-        return urls(variable).stream().<DataSource>map(Environment::pool).toList();
+        return List.copyOf(pools(urls(variable)));
+    }
+
+    /** They share one bound, because a move that merges shards leads them all to one server. */
+    static List<HikariDataSource> pools(List<URI> urls) {
+        List<HikariDataSource> pools = urls.stream().map(Environment::pool).toList();
+        int share = Math.max(1, Math.min(MOST_IN_ALL_POOLS / urls.size(), MOST_CONNECTIONS));
+        pools.forEach(pool -> pool.setMaximumPoolSize(share));
+        return pools;
     }
 
     static HikariDataSource pool(URI url) {

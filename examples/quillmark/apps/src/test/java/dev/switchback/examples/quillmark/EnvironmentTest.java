@@ -10,11 +10,23 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.SQLException;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class EnvironmentTest {
     private static final int PATIENCE_MILLIS = 60_000;
     private static final int SSL_REQUEST_BYTES = 8;
+
+    /** Two programs and two agents of 39 connections each must fit into the local fleet's 200. */
+    @Test
+    void thePoolsOfFourShardsFitIntoTheOneServerThatTheyMoveTo() {
+        URI url = URI.create("postgresql://app:secret@127.0.0.1/hr");
+
+        assertThat(Environment.pools(Collections.nCopies(4, url)).stream()
+                        .mapToInt(HikariDataSource::getMaximumPoolSize)
+                        .sum())
+                .isBetween(4, (200 - 2 * 39) / 2 - 10);
+    }
 
     @Test
     void aPoolConnectsAgainAfterItsServerFellSilentDuringALogin() throws IOException {

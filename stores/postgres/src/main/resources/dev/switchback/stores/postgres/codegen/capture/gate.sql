@@ -96,7 +96,9 @@ CREATE OR REPLACE FUNCTION ${sql}.unsettled(links integer[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off
 SET plan_cache_mode = force_generic_plan AS $switchback$
 BEGIN
-  RETURN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links);
+  -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links)
+              THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled TO PUBLIC;
 
@@ -134,7 +136,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
-                              'pass_digest', _pass_digest, 'links', jsonb_agg(l))
+                              'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.valid_fences GROUP BY link) l);
 END $switchback$;

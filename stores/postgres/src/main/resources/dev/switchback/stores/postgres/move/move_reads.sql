@@ -1,0 +1,98 @@
+-- While the new store is down, the last writes before that stay unsettled, and nobody may be shown them. These tell the
+-- SQL port that a transaction cannot have met one, so that its results need not wait. In doubt they say that it has.
+
+-- name: functions
+-- Null if there are too many to go through.
+CREATE FUNCTION ${code}.unsettled_keys(_links integer[]) RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
+  _keys ${code}.key[] := ARRAY(
+    SELECT ROW(${keyNames})::${code}.key
+    FROM (SELECT id, ${code}.oldest_poster(id) AS oldest FROM unnest(_links) id OFFSET 0) l,
+      LATERAL (SELECT * FROM ${move}.outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> _own LIMIT ${tiedEntries});
+BEGIN
+  RETURN CASE WHEN cardinality(_keys) < ${tiedEntries} THEN _keys END;
+END $switchback$;
+
+-- The tables with their partitions and indexes.
+CREATE FUNCTION ${code}.relations_of(_tables regclass[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _parts oid[] := _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole));
+BEGIN
+  RETURN _parts || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_parts));
+END $switchback$;
+
+-- Whether this transaction has used a table that has an unsettled write. A savepoint that is rolled back gives up its
+-- locks, and a parallel worker counts its scans by itself, so neither would do alone.
+CREATE OR REPLACE FUNCTION ${sql}.met_unsettled_table(_links integer[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _keys ${code}.key[];
+  _locked oid[];
+  _tables regclass[];
+BEGIN
+  IF NOT ${code}.has_unsettled(_links) THEN
+    RETURN false;
+  END IF;
+  _keys := ${code}.unsettled_keys(_links);
+  _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
+                                                           AND mode <> 'SIReadLock');
+  _tables := CASE WHEN _keys <> '{}' THEN ${tablesOfKeys}::regclass[] ELSE ${tables} END;
+  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
+    SELECT FROM unnest(${code}.relations_of(_tables)) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+END $switchback$;
+
+-- A row, a page of a table or an index, or all of one. Those parts that it lacks are null.
+CREATE TYPE ${code}.spot AS (relation oid, page integer, tuple smallint);
+
+-- What a serializable transaction has read, and where it has looked in vain. Null for one that keeps no such account.
+CREATE FUNCTION ${code}.spots_read() RETURNS ${code}.spot[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF current_setting('transaction_isolation') <> 'serializable' OR current_setting('transaction_read_only')::boolean THEN
+    RETURN NULL;
+  END IF;
+  -- Those of the session's earlier transactions may still be there.
+  RETURN ARRAY(
+    WITH own AS (SELECT * FROM pg_lock_status() WHERE pid = pg_backend_pid())
+    SELECT ROW(relation, page, tuple)::${code}.spot FROM own
+    WHERE mode = 'SIReadLock' AND virtualtransaction IN (SELECT virtualtransaction FROM own WHERE mode <> 'SIReadLock'));
+END $switchback$;
+
+-- Leaves those for met_unsettled_row.
+CREATE OR REPLACE FUNCTION ${sql}.keep_spots() RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  PERFORM set_config('switchback.spots', coalesce(${code}.spots_read()::text, ''), false);
+END $switchback$;
+
+-- In a serializable transaction of its own, it reads the unsettled records, and compares the spots of that with the
+-- ones that were kept. The records' earlier values are gone, so a search by anything but the key may have missed one.
+CREATE OR REPLACE FUNCTION ${sql}.met_unsettled_row(_links integer[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET lock_timeout = '250ms' AS $switchback$
+DECLARE
+  _read ${code}.spot[] := nullif(current_setting('switchback.spots', true), '');
+  _keys ${code}.key[] := ${code}.unsettled_keys(_links);
+  _tables regclass[] := ${tablesOfKeys};
+  _none_deleted boolean;
+  _written ${code}.spot[];
+BEGIN
+  IF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
+    RETURN ${code}.has_unsettled(_links);
+  END IF;
+  _none_deleted := (SELECT count(r.${firstKeyField}) FROM unnest(${code}.load_old(_keys)) r) = cardinality(_keys);
+  _written := ${code}.spots_read();
+  RETURN _written IS NULL OR EXISTS (
+    SELECT FROM unnest(_read) r JOIN unnest(${code}.relations_of(_tables)) id ON id = r.relation
+      LEFT JOIN pg_index i ON i.indexrelid = r.relation
+    WHERE r.page IS NULL
+       OR i.indexrelid <> ALL (SELECT relation FROM unnest(_written))
+       OR EXISTS (SELECT FROM unnest(_written) w WHERE w.relation = r.relation
+                    AND (w.page = r.page AND w.tuple = r.tuple) IS NOT FALSE)
+          -- A search by the key that comes to a record's place finds its row, unless that is gone.
+          AND (_none_deleted AND i.indisunique AND i.indexprs IS NULL
+               AND CASE WHEN ${isGroup} THEN i.indisprimary
+                        ELSE i.indrelid = _tables[1] AND i.indnkeyatts = cardinality(${code}.parts_of(_keys[1])) END)
+              IS NOT TRUE);
+END $switchback$;
+
+GRANT EXECUTE ON FUNCTION ${sql}.met_unsettled_table, ${sql}.keep_spots, ${sql}.met_unsettled_row TO PUBLIC;
