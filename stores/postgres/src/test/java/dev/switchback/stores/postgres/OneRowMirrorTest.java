@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Where a plan only alters tables, an UPDATE of one row is mirrored without the rest of its record. */
+/** Where a plan only alters tables, a write is mirrored without the rest of its record. */
 class OneRowMirrorTest {
     private static final String SCHEMA = """
             CREATE TABLE orders (id integer PRIMARY KEY, note text);
@@ -23,6 +28,21 @@ class OneRowMirrorTest {
             ALTER TABLE lines ALTER id TYPE bigint, ALTER price TYPE numeric(5, 2)""";
     private static final String NEW_LINES =
             "SELECT sku || '=' || price FROM switchbacknew_things.lines WHERE id = 1 ORDER BY line";
+
+    private static final String WRITES = """
+            INSERT INTO lines VALUES (1, 4, 'one', 1)
+            INSERT INTO lines VALUES (1, 5, 'many', 2.5), (1, 6, 'many', NULL), (2, 5, 'many', 3)
+            INSERT INTO lines VALUES (1, 6, 'again'), (1, 7, 'new') ON CONFLICT (id, line) DO UPDATE SET sku = excluded.sku
+            INSERT INTO lines VALUES (1, 8, 'touch')
+            UPDATE lines SET price = 7 WHERE id = 1 AND line BETWEEN 4 AND 6
+            UPDATE lines SET line = 9 WHERE (id, line) = (1, 4)
+            UPDATE lines SET id = 2 WHERE (id, line) = (1, 9)
+            UPDATE orders SET note = 'noted'
+            WITH o AS (UPDATE orders SET note = 'both' WHERE id = 1) INSERT INTO lines VALUES (1, 10, 'both')
+            INSERT INTO orders VALUES (3)
+            DELETE FROM orders WHERE id = 3
+            DELETE FROM lines WHERE (id, line) = (1, 5)
+            DELETE FROM lines WHERE id IN (1, 2) AND line BETWEEN 4 AND 10""";
 
     private final Rig rig =
             new Rig(SCHEMA, Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"id\"]}")).adopt();
@@ -45,6 +65,66 @@ class OneRowMirrorTest {
 
         assertThat(rig.database.texts(NEW_LINES)).containsExactly("s1=1.50", "s2=2.25", "s3=1.50");
         assertThat(rig.get("1").version().counter()).isEqualTo(3);
+        assertThat(rig.verify().mirror().faults()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RETYPE,
+                "ALTER TABLE lines ALTER price TYPE numeric(9, 3)",
+                "ALTER TABLE orders ALTER note TYPE varchar(9)"
+            })
+    void noWriteReadsTheRestOfItsRecord(String alter) throws SQLException {
+        rig.database.alter("""
+                CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                  UPDATE orders SET note = NEW.line WHERE id = NEW.id;
+                  UPDATE lines SET sku = 'touched' WHERE (id, line) = (NEW.id, NEW.line);
+                  RETURN NULL;
+                END $$;
+                CREATE TRIGGER touch AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.sku = 'touch') EXECUTE FUNCTION touch();
+                INSERT INTO lines SELECT id, line, 'sibling' FROM orders, generate_series(1001, 3000) line;
+                ANALYZE lines""");
+        rig.expand(rig.draft(alter)).copy().verify();
+        writeInEveryForm(Connection.TRANSACTION_READ_COMMITTED);
+        rig.cutOver();
+        writeInEveryForm(Connection.TRANSACTION_READ_COMMITTED);
+        writeInEveryForm(Connection.TRANSACTION_REPEATABLE_READ);
+    }
+
+    private void writeInEveryForm(int isolation) throws SQLException {
+        try (Connection writer = rig.database.connectApplication()) {
+            writer.setTransactionIsolation(isolation);
+            writer.setAutoCommit(false);
+            for (String write : WRITES.lines().toList()) {
+                long before = rowsRead(writer);
+                Database.execute(writer, write);
+                assertThat(rowsRead(writer) - before).as(write).isLessThan(200);
+                writer.commit();
+                assertThat(rig.verify().mirror().faults()).as(write).isEmpty();
+            }
+        }
+    }
+
+    private static long rowsRead(Connection writer) throws SQLException {
+        try (Statement statement = writer.createStatement();
+                ResultSet row = statement.executeQuery(
+                        "SELECT sum(seq_tup_read + idx_tup_fetch) FROM pg_stat_xact_user_tables WHERE relname = 'lines'")) {
+            row.next();
+            return row.getLong(1);
+        }
+    }
+
+    @Test
+    void aMisfitGetsNoRowUntilAllOfItFits() throws SQLException {
+        rig.expand(rig.draft(RETYPE)).copy().verify();
+        rig.database.write("INSERT INTO lines VALUES (1, 4, 's4', 1000), (2, 4, 's4', 1)");
+        rig.database.write("INSERT INTO lines VALUES (1, 5, 's5', 1)");
+        assertThat(rig.faultyKeys("misfits")).containsExactly("1");
+        assertThat(rig.database.texts(NEW_LINES)).isEmpty();
+
+        rig.database.write("DELETE FROM lines WHERE line = 4");
+        assertThat(rig.database.texts(NEW_LINES)).hasSize(4);
         assertThat(rig.verify().mirror().faults()).isEmpty();
     }
 

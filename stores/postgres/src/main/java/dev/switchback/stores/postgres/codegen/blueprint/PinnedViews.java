@@ -118,7 +118,7 @@ public record PinnedViews(Blueprint blueprint) {
     }
 
     /** A condition for a query that reads the layout's tables. See row_security.sql. */
-    String seesAllRows(Mapping mapping) {
+    public String seesAllRows(Mapping mapping) {
         return code() + ".sees_all_rows(" + Sql.textArray(mapping.tableNames()) + ")";
     }
 

@@ -13,7 +13,6 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Fills in written.sql: the function that runs after a statement on one table, or after each of its rows. */
@@ -51,11 +50,12 @@ final class WrittenCode {
                 .with("ending", blueprint.migration() == null ? "" : ending())
                 .with("noteUpdate", new References(blueprint).noteUpdate(template, table))
                 .with("lockRoots", lockRoots("_keys"))
+                .with("byRows", "")
                 .with("oneRow", "")
                 .with("decide", "")
                 .with("each", template.render(TEMPLATES + "mirror"))
                 // A move fences plain SQL until the server is readmitted.
-                .with("noting", blueprint.move() == null ? render(byEvent(this::notes), "noting") : "");
+                .with("noting", blueprint.move() == null ? render(TriggerEvent.choose(this::notes), "noting") : "");
         if (blueprint.move() != null) {
             filled = filled.with(
                     "each",
@@ -65,14 +65,18 @@ final class WrittenCode {
             filled = filled.with("each", template.render(TEMPLATES + "only_layout"));
         } else if (blueprint.old().has(table.name())) {
             SqlTemplate old = oldTable();
-            filled = filled.with("decide", old.render(TEMPLATES + "old_table")).with("oneRow", oneRow(old));
+            filled = filled.with("decide", old.render(TEMPLATES + "old_table"));
+            Optional<MirrorRowCode> rows = MirrorRowCode.of(blueprint, layouts, table);
+            filled = rows.isPresent()
+                    ? filled.with("byRows", new WrittenRows(template, keys, rows.get()).block())
+                    : filled.with("oneRow", oneRow(old));
         } else {
             filled = filled.with(
                     "decide",
                     template.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
                             .render(TEMPLATES + "new_table"));
         }
-        return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");
+        return filled.with("collect", TriggerEvent.choose(this::collect)).render(TEMPLATES + "function");
     }
 
     private String ending() {
@@ -96,14 +100,6 @@ final class WrittenCode {
         return template.with("statements", statements).render(TEMPLATES + section);
     }
 
-    private String byEvent(Function<TriggerEvent, String> statements) {
-        SqlTemplate filled = template;
-        for (TriggerEvent event : TriggerEvent.values()) {
-            filled = filled.with(event.word(), statements.apply(event));
-        }
-        return filled.render(TEMPLATES + "by_event");
-    }
-
     private String notes(TriggerEvent event) {
         return keys.notes(event, UnaryOperator.identity());
     }
@@ -121,10 +117,7 @@ final class WrittenCode {
             return "";
         }
         List<String> oldOnly = Table.names(blueprint.oldOnlyColumns(table));
-        Optional<MirrorRowCode> alone = MirrorRowCode.of(blueprint, layouts, table);
-        return old.with("rowIdentity", alone.map(code -> code.identity("n.")).orElse(""))
-                .with("mirrorsRowAlone", alone.map(code -> code.call("_found")).orElse("false"))
-                .with("lockRoot", lockRoots("ARRAY[k]"))
+        return old.with("lockRoot", lockRoots("ARRAY[k]"))
                 .with("newKey", blueprint.keys().of("n.", table.key()))
                 .with("sameIdentity", identical(table.identity()))
                 .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))

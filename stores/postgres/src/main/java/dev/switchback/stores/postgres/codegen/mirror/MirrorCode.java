@@ -26,11 +26,7 @@ public record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 "\n",
                 new PendingCode(blueprint).functions(),
                 mirroring(),
-                Sql.lines(
-                        blueprint.old().tables(),
-                        table -> MirrorRowCode.of(blueprint, layouts, table)
-                                .map(MirrorRowCode::function)
-                                .orElse("")),
+                MirrorRowCode.functions(blueprint, layouts),
                 backfill(),
                 verification(),
                 blueprint.template().render("codegen/mirror/shadow_read#functions"));
@@ -194,7 +190,7 @@ public record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         .toList();
     }
 
-    private List<MappedTable> withBlurrableColumns() {
+    List<MappedTable> withBlurrableColumns() {
         return oldChildren().stream()
                 .filter(child -> !holdsBlurred(child).isEmpty())
                 .toList();

@@ -20,6 +20,13 @@ public record Respellings(Blueprint blueprint, RecordForm form) {
                 .render("codegen/record/respellings#function");
     }
 
+    /** A value of the old table's column, without the spelling that its new type does not keep. */
+    public String comparable(MappedTable table, Column column, String value) {
+        return !isRespelled(table, column)
+                ? value
+                : (column.isJson() ? "(%s)::jsonb" : "trim_scale(%s)").formatted(value);
+    }
+
     private String valuesOf(String record) {
         MappedTable root = blueprint.old().root();
         return "ROW(%s)::text"

@@ -49,6 +49,7 @@ DECLARE
   _ignored text := ${code}.note_writer();
 BEGIN
 ${ending}
+${byRows}
 ${noteUpdate}
 ${oneRow}
 ${collect}
@@ -124,7 +125,7 @@ TG_NAME <> 'switchback_moved_stray_delete'
       _found record;
       k ${code}.key;
     BEGIN
-      SELECT ${newKey} AS _key, f.epoch AS _epoch, f.open AND ${changesOldSide} AS _old_side${rowIdentity} INTO _found
+      SELECT ${newKey} AS _key, f.epoch AS _epoch, f.open AND ${changesOldSide} AS _old_side INTO _found
       FROM (SELECT * FROM ${oldRows} t LIMIT 1) o, (SELECT * FROM ${newRows} t LIMIT 1) n,
            LATERAL (SELECT (${newKey}).*) k, LATERAL (SELECT epoch, open FROM ${state}.fences WHERE slice = ${sliceOfK} OFFSET 0) f
       WHERE ${sameIdentity} AND (${keyOfK}) IS NOT NULL AND NOT EXISTS (SELECT FROM old_rows OFFSET 1) AND NOT (${unadmitted});
@@ -135,9 +136,7 @@ ${noteOldSide}
 ${lockRoot}
         INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _found._epoch, 1, ${mirror})
         ${onConflict};
-        IF NOT ${mirrorsRowAlone} THEN
-          _ignored := ${code}.mirror_one(k, ${loadOld}, true);
-        END IF;
+        _ignored := ${code}.mirror_one(k, ${loadOld}, true);
 ${mirrorNoted}
         RETURN NULL;
       END IF;
