@@ -16,7 +16,7 @@ refusals:
     setup: CREATE POLICY mine ON customers USING (id IN (SELECT customer FROM orders))
   - says: rule quiet on view v cannot be carried
     setup: CREATE VIEW v AS SELECT id FROM orders; CREATE RULE quiet AS ON DELETE TO v DO INSTEAD NOTHING
-  - {says: in publication feed cannot be carried, setup: CREATE PUBLICATION feed FOR TABLE orders}
+  - {says: publication feed is owned by postgres, as_superuser: CREATE PUBLICATION feed FOR TABLE orders}
   - {says: view theirs is owned by postgres, as_superuser: CREATE VIEW theirs AS SELECT id FROM orders}
   - {says: table theirs is owned by postgres, as_superuser: CREATE TABLE theirs (id integer REFERENCES orders)}
   - says: the foreign key events_id_fkey of public.events cannot be added to a partitioned table

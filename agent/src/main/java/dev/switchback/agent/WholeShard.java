@@ -82,7 +82,9 @@ public final class WholeShard implements ShardOrLink {
     public boolean isBehind(Sighting seen, DatasetOrders orders) {
         Epoch epoch = orders.shards().get(index).epoch();
         return seen.look()
-                .map(look -> epoch.isAfter(look.facts().epoch()) || (look.outdated() && orders.migration() == null))
+                .map(look -> epoch.isAfter(look.facts().epoch())
+                        || (look.outdated() && orders.migration() == null)
+                        || (look.namesDue() != null && epoch.equals(look.facts().epoch())))
                 .orElse(orders.stage() == DatasetOrders.Stage.ADOPTING);
     }
 

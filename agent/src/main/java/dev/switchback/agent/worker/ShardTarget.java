@@ -184,7 +184,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
                 .or(this::inTheWayOfReadmit)
                 .or(shard::trouble)
-                .or(loops::trouble)
+                .or(() -> withNames(look, loops.trouble()))
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
         Optional<Look> counted = Optional.ofNullable(lastLook);
@@ -204,6 +204,15 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 progress,
                 seen.oldBoot(),
                 seen.oldEpoch()));
+    }
+
+    /** A rollback is done before the names are back, so this tells of them for as long as they are not. */
+    private static Optional<Blocker> withNames(Optional<Look> look, Optional<Blocker> trouble) {
+        return look.map(Look::namesDue)
+                .map(names -> trouble.map(
+                                cause -> Blocker.of(cause.code(), names + ": " + cause.message(), cause.next()))
+                        .orElseGet(() -> Blocker.of("renaming", names, "wait for the tables to swap their names")))
+                .or(() -> trouble);
     }
 
     /** Until the readmit ends the stores refuse each other's records, which would hide what holds it up. */
@@ -244,6 +253,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 || current.leftovers() != null
                 || !facts.admitted()
                 || look.outdated()
+                || look.namesDue() != null
+                || look.keysUnproven()
                 || shard.trouble().isPresent()) {
             return false;
         }
@@ -323,10 +334,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     }
 
     private void build() throws InterruptedException {
-        MirrorFacts facts = latest().filter(Look::attached)
-                .map(look -> look.facts().mirror())
-                .orElse(null);
-        if (facts != null && !facts.built() && isWanted(facts)) {
+        Look look = latest().filter(Look::attached).orElse(null);
+        MirrorFacts facts = look == null ? null : look.facts().mirror();
+        if (look != null && facts != null && (!facts.built() || look.keysUnproven()) && isWanted(facts)) {
             mirror.build();
             loops.awaitFreshLook();
         }

@@ -52,6 +52,13 @@ final class Clients implements AutoCloseable {
     private static final int RAMP_STEPS = 10;
     private static final Duration RAMP_STEP = Duration.ofMillis(400);
 
+    private static final List<String> RETYPES_OF_EMPLOYEES = Stream.of("varchar(5000)", "text")
+            .map("ALTER TABLE employees ALTER name TYPE %s"::formatted)
+            .toList();
+    private static final List<String> RETYPES_OF_WALLETS = Stream.of("bigint", "integer")
+            .map("ALTER TABLE wallets ALTER revision TYPE %1$s, ALTER coin_count TYPE %1$s"::formatted)
+            .toList();
+
     private final FleetInfo fleet;
     private final Rig rig;
     private final Commander commander;
@@ -110,8 +117,21 @@ final class Clients implements AutoCloseable {
 
     List<TortureSubject> subjects() {
         MainStore main = new MainStore(employees, new SpareRecords(fleet), patience);
+        TortureSubject split = new TortureSubject.Split(fleet, employees, main);
+        TortureSubject relocate = new TortureSubject.Move(
+                "relocate",
+                new Table(
+                        WalletLoad.DATASET,
+                        WalletLoad.DATASET,
+                        "owner",
+                        WalletLoad.FIRST_STORE,
+                        WalletLoad.SECOND_STORE),
+                walletsAreAGroup() ? null : "id",
+                fleet,
+                wallets,
+                main);
         return List.of(
-                new TortureSubject.Split(fleet, employees, main),
+                retypes() ? new Retype(split, employees, commander, RETYPES_OF_EMPLOYEES) : split,
                 new TortureSubject.Rebuild(fleet, searches, main),
                 new TortureSubject.Move(
                         "reshard", new Table("staff", "employees", "name", EAST, WEST), "id", fleet, staff, main),
@@ -127,18 +147,7 @@ final class Clients implements AutoCloseable {
                         fleet,
                         leave,
                         main),
-                new TortureSubject.Move(
-                        "relocate",
-                        new Table(
-                                WalletLoad.DATASET,
-                                WalletLoad.DATASET,
-                                "owner",
-                                WalletLoad.FIRST_STORE,
-                                WalletLoad.SECOND_STORE),
-                        walletsAreAGroup() ? null : "id",
-                        fleet,
-                        wallets,
-                        main));
+                retypes() ? new Retype(relocate, wallets, commander, RETYPES_OF_WALLETS) : relocate);
     }
 
     /** For when the faults have ended: no slice and no controller may be left behind. */
@@ -225,8 +234,12 @@ final class Clients implements AutoCloseable {
         }
     }
 
+    private boolean retypes() {
+        return Math.floorMod(rig.employees().seed(), 5) == 0;
+    }
+
     private boolean walletsAreAGroup() {
-        return Math.floorMod(rig.employees().seed(), 4) >= 2;
+        return !retypes() && Math.floorMod(rig.employees().seed(), 4) >= 2;
     }
 
     private void adoptAll(Map<String, String> backends, Plans plans) {

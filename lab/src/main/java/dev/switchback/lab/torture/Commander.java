@@ -11,6 +11,7 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.PlanDraft;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,12 @@ final class Commander implements RecordedSuspensions.Controllers {
         return patience.get(
                 "the controllers tell the status of " + name,
                 () -> controllers.get(ClusterStatus.PATH + "/" + name, MigrationStatus.class, TIMEOUT));
+    }
+
+    PlanDraft draft(PlanDraft.Request request) {
+        return patience.get(
+                "the controllers draft " + request.alter(),
+                () -> controllers.post(PlanDraft.PATH, request, PlanDraft.class, TIMEOUT));
     }
 
     ClusterStatus status() {

@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
-sealed interface TortureSubject {
+sealed interface TortureSubject permits TortureSubject.Split, TortureSubject.Rebuild, TortureSubject.Move, Retype {
     String name();
 
     /** The text of the plan. Its name and window are replaced. */
@@ -33,6 +33,11 @@ sealed interface TortureSubject {
     /** Where its root table is in that round. */
     default Table table(int round) {
         return new Table("employees", "employees", "name", DirectShards.MAIN, DirectShards.MAIN);
+    }
+
+    /** Whether its new layout is in another store, which may be lost or detached. */
+    default boolean hasOwnStore() {
+        return this instanceof Rebuild || this instanceof Move;
     }
 
     /** A percentage that it can be cut over to. */

@@ -135,9 +135,7 @@ final class Tour {
             case 7 -> verify();
             case 8 -> startAfresh(true, false);
             case 9 ->
-                startAfresh(
-                        random.nextInt(4) == 0 && !(subject instanceof TortureSubject.Move),
-                        !(subject instanceof TortureSubject.Split));
+                startAfresh(random.nextInt(4) == 0 && !(subject instanceof TortureSubject.Move), subject.hasOwnStore());
             default -> detours.loseDisk(this);
         }
     }
@@ -302,7 +300,7 @@ final class Tour {
         String text = subject.plan(round)
                 .replaceFirst("migration: .*", "migration: " + name)
                 .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
-        return switch (setting.plans().read(name, text, !(subject instanceof TortureSubject.Split))) {
+        return switch (setting.plans().read(name, text, subject.hasOwnStore())) {
             case PlanFile tables -> new Command.Start(tables.plan(), PACE, paused, null);
             case IndexPlanFile index -> new Command.StartIndex(index.plan(), PACE, paused, null);
         };

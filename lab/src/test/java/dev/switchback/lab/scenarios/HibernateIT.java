@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** Two copies of a Hibernate application: one with the driver's defaults, and one that lets it prepare again. */
 class HibernateIT extends SameNameScenario {
+    private static final int SWAPS = 3;
+
     private final List<String> failuresWithDefaults = new CopyOnWriteArrayList<>();
 
     @Test
@@ -34,7 +36,7 @@ class HibernateIT extends SameNameScenario {
 
         // The server refuses a prepared statement whose result has changed type, as it does after a plain ALTER TABLE.
         assertThat(failuresWithDefaults)
-                .hasSizeLessThanOrEqualTo(Bank.CONNECTIONS)
+                .hasSizeLessThanOrEqualTo(SWAPS * Bank.CONNECTIONS)
                 .allMatch("0A000"::equals);
         long committed = first.done() + second.done() - failuresWithDefaults.size();
         assertThat(database().sum("SELECT count(*) FROM transfers")).isEqualTo(committed);

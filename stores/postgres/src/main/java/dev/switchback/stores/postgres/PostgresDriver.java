@@ -76,6 +76,7 @@ import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Survivor;
+import dev.switchback.stores.postgres.shard.WayBack;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Map;
@@ -278,13 +279,15 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
+        DatasetShard own = datasetShard(dataset, dataset.store(), shard, null);
         return new PostgresShard(
-                datasetShard(dataset, dataset.store(), shard, null),
+                own,
                 () -> IntStream.range(0, dataset.store().shards().size())
                         .mapToObj(each -> datasetShard(dataset, dataset.store(), each, null))
                         .toList(),
                 CommitMode.BY_ITSELF,
-                orders -> giveLastWrites(orders, shard));
+                orders -> giveLastWrites(orders, shard),
+                new WayBack(own, orders -> Amender.ofOneShard(own, orders)));
     }
 
     private void giveLastWrites(DatasetOrders dataset, int shard) {

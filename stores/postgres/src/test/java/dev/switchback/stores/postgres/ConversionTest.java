@@ -45,12 +45,13 @@ class ConversionTest {
             rig.migrate(plan)
                     .database
                     .write("INSERT INTO tasks VALUES (2, '%1$s'); INSERT INTO steps VALUES (2, 1, '%1$s')"
-                            .formatted(before));
+                            .formatted(after));
             rig.database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
             rig.database.write("INSERT INTO %2$stasks VALUES (3, '%1$s'); INSERT INTO %2$ssteps VALUES (3, 1, '%1$s')"
-                    .formatted(after, STAGED));
-            assertThat(rowsHolding(rig, before)).isEqualTo("6");
-            assertThat(rig.verify().mirror().faults()).isEmpty();
+                    .formatted(before, STAGED));
+            assertThat(rowsHolding(rig, after)).isEqualTo("6");
+            assertThat(rowsHolding(rig.rollBack(), before)).isEqualTo("6");
+            assertThat(rig.cutOver().verify().mirror().faults()).isEmpty();
             assertThat(rowsHolding(rig.contract(), after)).isEqualTo("6");
         }
     }
@@ -109,7 +110,7 @@ class ConversionTest {
                              "tables": {"tasks": {"record_key": ["id"]}}}"""))))
                     .hasMessageContaining("tasks.due gives other values for each TimeZone");
 
-            assertThat(rig.migrate(plan).database.texts("SELECT due = '2026-01-05 03:00+00' FROM " + STAGED + "tasks"))
+            assertThat(rig.migrate(plan).database.texts("SELECT due = '2026-01-05 03:00+00' FROM tasks"))
                     .containsExactly("t");
             assertThat(rig.rollBack()
                             .discard()
@@ -133,8 +134,7 @@ class ConversionTest {
             assertThatThrownBy(() -> rig.rehearse(replacing(create))).hasMessageContaining("for each TimeZone");
 
             rig.migrate(replacing("-- It's Tokyo's.\n/* So: */ SET timezone = 'Asia/Tokyo';" + create));
-            assertThat(rig.database.texts(
-                            "SELECT col_description('" + STAGED + "tasks'::regclass, n) FROM generate_series(1, 2) n"))
+            assertThat(rig.database.texts("SELECT col_description('tasks'::regclass, n) FROM generate_series(1, 2) n"))
                     .containsExactly(words, words);
         }
     }

@@ -267,7 +267,8 @@ final class Database implements AutoCloseable {
     /** Every object that is not the server's own. Nearly all depend on something, if only on their schema. */
     List<String> schema() throws SQLException {
         return texts("""
-                SELECT * FROM (SELECT pg_describe_object(classid, objid, objsubid) FROM pg_depend WHERE objid >= 16384
+                SELECT * FROM (SELECT regexp_replace(pg_describe_object(classid, objid, objsubid), '(?<=RI_ConstraintTrigger_._)[0-9]+', '')
+                               FROM pg_depend WHERE objid >= 16384
                 UNION SELECT nspname FROM pg_namespace
                 UNION SELECT concat_ws(' ', oid::regclass, reloptions, relacl) FROM pg_class WHERE oid >= 16384
                 UNION SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull)

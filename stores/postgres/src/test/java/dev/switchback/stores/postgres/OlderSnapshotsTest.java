@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class OlderSnapshotsTest {
 
     @Test
-    void contractWaitsForASnapshotFromBeforeTheCopyAndForNoLaterOne() throws SQLException {
+    void cutoverWaitsForASnapshotFromBeforeTheCopyAndForNoLaterOne() throws SQLException {
         try (Rig rig = new Rig("""
                         CREATE TABLE orders (id integer PRIMARY KEY, total integer);
                         INSERT INTO orders VALUES (1, 1), (2, 2)""", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
@@ -28,11 +28,9 @@ class OlderSnapshotsTest {
             Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             rig.expand(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"))
                     .copy()
-                    .verify()
-                    .cutOver()
                     .verify();
 
-            assertThatThrownBy(rig::contract)
+            assertThatThrownBy(rig::cutOver)
                     .isInstanceOfSatisfying(
                             StoreException.class,
                             held -> assertThat(held.holders())
@@ -42,7 +40,7 @@ class OlderSnapshotsTest {
                                     .contains("report"));
             Database.execute(later, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             Database.execute(report, "COMMIT");
-            rig.contract();
+            rig.cutOver();
 
             Database.execute(later, "SELECT 1 / (count(*) = 2)::integer FROM orders");
         }

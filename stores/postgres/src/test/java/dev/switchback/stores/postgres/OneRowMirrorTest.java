@@ -144,7 +144,7 @@ class OneRowMirrorTest {
             assertThat(rig.database.texts(NEW_LINES)).containsExactly("s1=1.50", "s2=3.00", "s3=1.50");
         }
 
-        rig.verify().cutOver();
+        rig.verify().cutOver().rollBack();
         assertThatThrownBy(() -> setPrice("2.255")).hasMessageContaining("record 1 does not fit");
     }
 

@@ -73,11 +73,13 @@ class ReplacementTest {
     }
 
     @Test
-    void rollingEverythingBackLeavesNoTrace() throws SQLException {
+    void rollingEverythingBackLeavesNoTrace() throws Exception {
         try (Rig rig = furnished()) {
             List<String> found = rig.database.schema();
+            var dump = SchemaDump.of(rig.database.url());
             rig.adopt().migrate(rig.draft(WIDEN_FURNISHED)).rollBack().discard().release();
             assertThat(rig.database.schema()).isEqualTo(found);
+            assertThat(SchemaDump.of(rig.database.url())).isEqualTo(dump);
         }
     }
 
@@ -94,23 +96,23 @@ class ReplacementTest {
     }
 
     @Test
-    void whatComesToTheOldTableDuringTheWindowIsCarriedOrBlocksContract() throws SQLException {
+    void whatComesToTheOldTableAfterTheCopyIsCarriedOrBlocksCutover() throws SQLException {
         try (Rig rig = plain("")) {
-            rig.adopt().migrate(rig.draft(WIDEN));
+            rig.adopt().expand(rig.draft(WIDEN)).copy().verify();
             rig.database.alter("""
                     CREATE VIEW late AS SELECT id FROM orders; REVOKE DELETE ON orders FROM application;
                     CREATE INDEX by_total ON orders (total); ALTER TABLE orders ALTER code SET DEFAULT '2'""");
-            assertThat(rig.mirror().contractBlockers())
+            assertThat(rig.mirror().cutoverBlockers())
                     .extracting(Blocker::message)
                     .contains(
                             "the default of code of public.orders has changed since the migration began",
                             "the table that replaces public.orders lacks its index by_total");
-            assertThatThrownBy(rig.amend().verify()::contract).hasMessageContaining("by_total");
+            assertThatThrownBy(rig.amend().verify()::cutOver).hasMessageContaining("by_total");
 
             rig.database.alter("""
                     CREATE INDEX by_total ON switchbacknew_things.orders (total);
                     ALTER TABLE switchbacknew_things.orders ALTER code SET DEFAULT '2'""");
-            rig.verify().contract();
+            rig.verify().cutOver();
             assertThat(rig.database.texts("SELECT pg_typeof(id) FROM late")).containsExactly("bigint");
             assertThatThrownBy(() -> rig.database.write("DELETE FROM orders"))
                     .hasMessageContaining("permission denied");
@@ -122,10 +124,9 @@ class ReplacementTest {
         try (Rig rig = plain("")) {
             rig.adopt()
                     .migrate(rig.draft("ALTER TABLE orders ALTER total TYPE numeric(9, 2) USING total::numeric(9, 2)"));
-            String fraction = "UPDATE switchbacknew_things.orders SET total = 1.5";
-            assertThatThrownBy(() -> rig.database.write(fraction)).hasMessageContaining("permission denied");
-            rig.database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
-            assertThatThrownBy(() -> rig.database.write(fraction))
+            assertThatThrownBy(() -> rig.database.write("UPDATE switchbacknew_things.orders SET total = 1"))
+                    .hasMessageContaining("permission denied");
+            assertThatThrownBy(() -> rig.database.write("UPDATE orders SET total = 1.5"))
                     .hasMessageContaining("does not fit the layout original");
             rig.verify().contract();
             assertThat(rig.patch("1", "{\"total\": 1.5}").record()).contains("1.50");
@@ -206,14 +207,17 @@ class ReplacementTest {
             PreparedStatement byKey =
                     preparedOnServer(session, "UPDATE orders SET total = 7 WHERE id = ? RETURNING total");
             PreparedStatement ofKey = preparedOnServer(session, "SELECT id FROM orders WHERE id = ?");
-            rig.adopt().migrate(rig.draft(WIDEN)).rollBack().cutOver();
-            assertThat(List.of(answer(byKey), answer(ofKey))).containsExactly(7L, 1L);
+            rig.adopt().expand(rig.draft(WIDEN)).copy().verify();
+            for (Runnable swap : List.<Runnable>of(rig::cutOver, rig::rollBack, rig::cutOver)) {
+                swap.run();
+                assertThat(answer(byKey)).isEqualTo(7);
+                assertThatThrownBy(() -> answer(ofKey)).hasMessageContaining("cached plan must not change result type");
+                session.rollback();
+                assertThat(answer(ofKey)).isEqualTo(1);
+            }
 
             rig.verify().contract();
-            assertThat(answer(byKey)).isEqualTo(7);
-            assertThatThrownBy(() -> answer(ofKey)).hasMessageContaining("cached plan must not change result type");
-            session.rollback();
-            assertThat(answer(ofKey)).isEqualTo(1);
+            assertThat(List.of(answer(byKey), answer(ofKey))).containsExactly(7L, 1L);
         }
     }
 
@@ -242,11 +246,13 @@ class ReplacementTest {
                 CREATE VIEW named AS SELECT total AS due, customer AS who FROM orders;
                 CREATE VIEW above AS SELECT due, greatest(who, count(*) OVER ()) FROM named""")) {
             rig.adopt()
-                    .migrate(
+                    .expand(
                             rig.draft(
-                                    "ALTER TABLE orders ALTER id TYPE bigint, ALTER code TYPE varchar(20), ALTER total TYPE numeric"));
+                                    "ALTER TABLE orders ALTER id TYPE bigint, ALTER code TYPE varchar(20), ALTER total TYPE numeric"))
+                    .copy()
+                    .verify();
             rig.database.alter("CREATE VIEW late AS SELECT coalesce(total, count(*) OVER ()) FROM orders");
-            assertThatThrownBy(rig::contract).hasMessageContaining("the view public.late casts total to bigint");
+            assertThatThrownBy(rig::cutOver).hasMessageContaining("the view public.late casts total to bigint");
         }
     }
 
@@ -269,6 +275,9 @@ class ReplacementTest {
                 INSERT INTO orders VALUES (1, '{"b":1,"a":1}', 1.5); INSERT INTO lines VALUES (1, 1, '[1,2]', 2)""", Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"order_id\"]}"))) {
             String retype = "ALTER TABLE %s ALTER doc TYPE jsonb, ALTER total TYPE numeric(12, 2);";
             rig.adopt().migrate(rig.draft(retype.formatted("orders") + retype.formatted("lines")));
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+            assertThat(rig.rollBack().database.texts("SELECT concat(doc, total) FROM orders"))
+                    .containsExactly("{\"b\":1,\"a\":1}1.5");
 
             for (String table : List.of("orders", "lines")) {
                 rig.database.write("UPDATE " + table + " SET doc = '{\"a\":2}', total = 3");
@@ -279,7 +288,8 @@ class ReplacementTest {
 
             assertThat(rig.verify().mirror().faults()).isEmpty();
             assertThat(
-                            rig.contract()
+                            rig.cutOver()
+                                    .contract()
                                     .database
                                     .texts(
                                             "SELECT concat(doc, total) FROM (SELECT doc, total FROM orders UNION ALL SELECT doc, total FROM lines) t"))

@@ -39,6 +39,7 @@ import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Regeneration;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,7 @@ final class Rig implements AutoCloseable {
     private Layout next;
     private Plan plan;
     private long round;
+    private LockAttempt attempt = PATIENT;
     private Amendment amendment;
 
     Rig(String schema, JsonNode tables) throws SQLException {
@@ -181,7 +183,7 @@ final class Rig implements AutoCloseable {
         assertThat(mirror().faults()).isEmpty();
         order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
         assertThat(mirror().open()).isTrue();
-        return this;
+        return afterSwap();
     }
 
     /** Orders a cutover whatever the faults, as a controller would that had yet to hear of them. */
@@ -250,7 +252,28 @@ final class Rig implements AutoCloseable {
     }
 
     Rig rollBack() {
-        return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, layout);
+        return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, layout).afterSwap();
+    }
+
+    /** What follows by itself once tables have swapped their names. */
+    Rig afterSwap() {
+        if (layout.tables().stream().noneMatch(plan::replaces)) {
+            return this;
+        }
+        if (look().keysUnproven()) {
+            shard.mirror().build();
+        }
+        return readmitIfOwed();
+    }
+
+    Look look() {
+        return shard.look(orders).orElseThrow();
+    }
+
+    /** From now on a step gives up on a lock at once. */
+    Rig impatient() {
+        attempt = new LockAttempt(1, Duration.ofMillis(1));
+        return this;
     }
 
     Rig discard() {
@@ -402,8 +425,19 @@ final class Rig implements AutoCloseable {
     }
 
     private Rig order(Stage stage, MigrationOrders.Stage migrationStage, Layout authority) {
+        return order(stage, migrationStage, authority, authority);
+    }
+
+    /** Cuts over all but the first slice. */
+    Rig canary() {
+        return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next, layout);
+    }
+
+    private Rig order(Stage stage, MigrationOrders.Stage migrationStage, Layout authority, Layout ofFirstSlice) {
         epoch = epoch.next();
-        List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, authority.id()));
+        List<Route> routes =
+                new ArrayList<>(Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, authority.id())));
+        routes.set(0, new Route(epoch, ofFirstSlice.id()));
         orders = new DatasetOrders(
                 dataset.name(),
                 stage,
@@ -415,7 +449,7 @@ final class Rig implements AutoCloseable {
                 Epoch.NONE,
                 null);
         shard = driver.open(orders, 0);
-        shard.apply(orders, PATIENT);
+        shard.apply(orders, attempt);
         return this;
     }
 

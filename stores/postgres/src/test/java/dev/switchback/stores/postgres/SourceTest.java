@@ -127,14 +127,14 @@ class SourceTest {
                 .isEqualTo(change);
     }
 
-    /** A look from before the contract is kept after it, as a slow agent would. */
+    /** A look from before the cutover is kept after the contract, as a slow agent would. */
     private static Change afterContractOf(IndexPlan index, Function<Rig, Plan> plan) throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
             Source source = Indexed.feed(rig, index.document()).source(Indexed.LAYOUT);
-            rig.migrate(plan.apply(rig));
+            rig.expand(plan.apply(rig)).copy().verify();
             Source.Keeper early = source.look(index).orElseThrow().keeper();
             early.keep(new Mark("history", List.of(0L)));
-            rig.contract();
+            rig.cutOver().contract();
             early.keep(new Mark("history", List.of(0L)));
             return source.look(index).orElseThrow().change();
         }

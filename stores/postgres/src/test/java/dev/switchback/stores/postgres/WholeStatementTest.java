@@ -196,14 +196,14 @@ class WholeStatementTest {
         retypeLists().database.write("UPDATE lists SET n = -1 WHERE id = 1");
         assertThat(rig.faultyKeys("misfits")).containsExactly("1");
         rig.database.write("UPDATE lists SET n = 1 WHERE id = 1");
-        rig.verify().cutOver();
+        rig.verify().cutOver().rollBack();
         assertThatThrownBy(() -> rig.database.write("UPDATE lists SET n = -1 WHERE id = 1"))
                 .hasMessageContaining("record 1 does not fit");
     }
 
     @Test
     void aRecordThatWaitsForTheCommitIsNotOverwrittenFromTheNewTables() throws SQLException {
-        retypeLists().cutOver().database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
+        retypeLists().cutOver().rollBack().database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
         assertRefused(
                 "UPDATE lists SET n = -1 WHERE id = 1; UPDATE switchbacknew_things.lists SET place = 0 WHERE id = 1");
     }

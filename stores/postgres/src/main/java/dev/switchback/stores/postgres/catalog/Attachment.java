@@ -59,7 +59,16 @@ public record Attachment(
     }
 
     public String label() {
-        return kind.words + " " + name + " on " + relation;
+        return labelOn(relation);
+    }
+
+    public String labelOn(String holder) {
+        return kind.words + " " + name + " on " + holder;
+    }
+
+    /** Of a trigger or a policy. */
+    public String dropIfExists() {
+        return "DROP %s IF EXISTS %s ON %s;".formatted(kind, Sql.identifier(name), table);
     }
 
     public boolean isUnvalidatedCheck() {

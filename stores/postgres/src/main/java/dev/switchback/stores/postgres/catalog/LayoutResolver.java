@@ -58,9 +58,9 @@ public record LayoutResolver(
                                         + found.getFirst().table().shortName()
                                         + " in its record_key; a new table may leave out its partition columns if it has no rows query"
                                 : "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
-        List<Found> whole = leftOut(layout, found, root);
+        List<Found> whole = leftOut(layout, found, root, agreed);
         String query = agreed.queryOf(layout).orElseGet(() -> recordQuery(layout, whole, root));
-        List<Column> fields = new QueryDescriber(session, names, "record", query).columns();
+        List<Column> fields = fieldsOf(query, agreed);
         List<MappedTable> tables = found.stream()
                 .map(each -> map(each, record == null ? fields : record))
                 .toList();
@@ -90,6 +90,11 @@ public record LayoutResolver(
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
+    private List<Column> fieldsOf(String query, AgreedTables agreed) {
+        return agreed.traded()
+                .asking(session, query, now -> new QueryDescriber(session, names, "record", now).columns());
+    }
+
     private Found find(TableSpec spec, AgreedTables agreed) {
         Table table = agreed.of(Table.require(session, spec.name())).without(doomed);
         Table.Flaw flaw = table.unsupported();
@@ -107,13 +112,12 @@ public record LayoutResolver(
     }
 
     /** A plan's query need not spell out the array of a table that it keeps whole. */
-    private List<Found> leftOut(Layout layout, List<Found> tables, Found root) {
+    private List<Found> leftOut(Layout layout, List<Found> tables, Found root, AgreedTables agreed) {
         String given = layout.record();
         if (given == null) {
             tables.stream().filter(each -> !each.equals(root)).forEach(child -> requireFreeField(root, child));
         }
-        List<String> present =
-                given == null ? List.of() : Table.names(new QueryDescriber(session, names, "record", given).columns());
+        List<String> present = given == null ? List.of() : Table.names(fieldsOf(given, agreed));
         if (given != null && !present.containsAll(keyFields)) {
             throw ProblemException.refused(
                     "no_round_trip", "record does not give the key " + keyFields, "select it under those names");

@@ -89,6 +89,20 @@ public record Table(
             return EXACT_TYPES.contains(baseType) || baseType.equals("numeric");
         }
 
+        private Column withSequenceOf(Column other) {
+            return new Column(
+                    name,
+                    type,
+                    baseType,
+                    collation,
+                    deterministic,
+                    notNull,
+                    generated,
+                    other.alwaysIdentity,
+                    other.ownsSequence,
+                    ownsSequence || other.ownsSequence ? other.defaultValue : defaultValue);
+        }
+
         public String quoted() {
             return Sql.identifier(name);
         }
@@ -213,6 +227,29 @@ public record Table(
                 foreignKeys,
                 deferredConstraints,
                 triggers,
+                rows);
+    }
+
+    /** As it will be once it has the other's name and identity columns. It has those of the keys that are on that name. */
+    public Table inPlaceOf(Table other, List<ForeignKey> keys) {
+        List<Column> drawing = columns.stream()
+                .map(own ->
+                        other.exactColumn(own.name()).map(own::withSequenceOf).orElse(own))
+                .toList();
+        return new Table(
+                other.name,
+                other.schema,
+                shortName,
+                unsupported,
+                rowSecurity,
+                partitioned,
+                partitions,
+                partitionColumns,
+                drawing,
+                indexes,
+                keys.stream().filter(key -> key.table().equals(other.name)).toList(),
+                deferredConstraints,
+                other.triggers,
                 rows);
     }
 

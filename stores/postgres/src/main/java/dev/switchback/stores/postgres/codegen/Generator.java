@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.SearchPath;
@@ -43,7 +44,7 @@ import java.util.List;
 /** Asks each feature for its functions and triggers. It alone knows them all, and their order. */
 public record Generator(Blueprint blueprint) {
     /** The functions whose text depends on what the server says. */
-    private record Asked(String ownZone, String facts, String fill, String lags) {}
+    private record Asked(String pins, String ownZone, String facts, String fill, String lags) {}
 
     /** Creates the code schema and its functions. It locks none of the user's tables. */
     public void createFunctions(Session session) {
@@ -57,6 +58,7 @@ public record Generator(Blueprint blueprint) {
         }
         RecordCode records = RecordCode.of(blueprint);
         Asked asked = new Asked(
+                AgreedTables.in(session).traded().bound(blueprint.pins().views()),
                 OwnZone.functions(session, names),
                 new Facts(blueprint).functions(session),
                 records instanceof LayoutCode layouts ? new FillCode(blueprint).function(session, layouts) : "",
@@ -79,7 +81,7 @@ public record Generator(Blueprint blueprint) {
                 CodeVersion.FRESH.statements(keys.names()),
                 asked.ownZone(),
                 records.form().types(),
-                blueprint.pins().views(),
+                asked.pins(),
                 records instanceof GroupCode group ? group.members() : "",
                 asked.facts(),
                 template.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),

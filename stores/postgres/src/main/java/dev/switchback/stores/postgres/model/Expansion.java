@@ -1,16 +1,20 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
+import dev.switchback.stores.postgres.catalog.TradedNames;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldBack the new tables' foreign keys, which are added after the copy
  * @param unvacuumed new tables whose autovacuum is off until they are built
  * @param strayChecks conditions that find rows which belong to no record, and which contract would drop
+ * @param handover absent if no names change hands before contract
  */
 public record Expansion(
         LayoutId layout,
@@ -44,8 +49,10 @@ public record Expansion(
         List<String> unvacuumed,
         List<DropTarget> doomed,
         List<String> strayChecks,
-        List<Replacement> replacements) {
-    /** The first release stored no {@code replacements}. */
+        List<Replacement> replacements,
+        @Nullable Handover handover) {
+
+    /** The first release stored no {@code replacements}, and none before shard format 2 a {@code handover}. */
     public Expansion {
         replacements = Objects.requireNonNullElse(replacements, List.of());
     }
@@ -130,7 +137,13 @@ public record Expansion(
                 strayChecks,
                 staging.replacements().stream()
                         .map(each -> Conversions.noted(session, each, plan.create()))
-                        .toList());
+                        .toList(),
+                !staging.replacements().isEmpty() && canRunBackwards(plan, doomed) ? Handover.NOT_YET : null);
+    }
+
+    /** Only whole tables can be mirrored to, and a record that was normalized would not give the old rows again. */
+    private static boolean canRunBackwards(Plan plan, List<DropTarget> doomed) {
+        return plan.normalize() == null && doomed.stream().allMatch(each -> each.column() == null);
     }
 
     /** Runs SQL that may only add objects. */
@@ -201,7 +214,71 @@ public record Expansion(
 
     public Expansion holdingBack(List<ForeignKey> keys) {
         return new Expansion(
-                layout, objects, recordKeys, addedColumns, keys, unvacuumed, doomed, strayChecks, replacements);
+                layout,
+                objects,
+                recordKeys,
+                addedColumns,
+                keys,
+                unvacuumed,
+                doomed,
+                strayChecks,
+                replacements,
+                handover);
+    }
+
+    public Expansion after(Handover next) {
+        return new Expansion(
+                layout,
+                objects,
+                recordKeys,
+                addedColumns,
+                heldBack,
+                unvacuumed,
+                doomed,
+                strayChecks,
+                replacements,
+                next);
+    }
+
+    /** Whether the new tables have the names that they share with the old. */
+    public boolean swapped() {
+        return handover != null && handover.swapped();
+    }
+
+    /** As the functions see it while it is {@link #swapped}: a migration from the new tables to those of {@code old}. */
+    public Expansion backwards(Session session, Layout old) {
+        TradedNames traded = Staging.traded(replacements);
+        AgreedTables agreed = AgreedTables.in(session);
+        Map<String, List<String>> oldKeys = new LinkedHashMap<>();
+        List<ForeignKey> foreignKeys = new ArrayList<>();
+        for (TableSpec spec : old.tables()) {
+            String name = Table.require(session, spec.name()).name();
+            if (doomed.contains(new DropTarget(name, null))) {
+                Table table = agreed.of(Table.require(session, traded.of(name)));
+                oldKeys.put(table.name(), table.recordKey(spec));
+                foreignKeys.addAll(table.foreignKeys());
+            }
+        }
+        List<DropTarget> leading =
+                DropTarget.tables(newTables().stream().map(traded::of).toList());
+        return new Expansion(
+                layout,
+                List.of(),
+                oldKeys,
+                List.of(),
+                foreignKeys,
+                List.of(),
+                leading,
+                List.of(),
+                replacements,
+                handover);
+    }
+
+    /** The statement that makes it the shard's. */
+    public String store(Names names) {
+        return names.template()
+                .with("expansion", Sql.literal(Json.text(this)))
+                .fill("UPDATE ${state}.state SET expansion = ${expansion};");
     }
 
     /** What contract drops with nothing to take its name. */

@@ -32,6 +32,11 @@ public record Installed(
         boolean attached,
         boolean admitted,
         boolean moving) {
+    /** As {@link Expansion#swapped}. */
+    public boolean swapped() {
+        return expansion != null && expansion.swapped();
+    }
+
     public static Optional<Installed> read(Session session, Names names) {
         if (!exists(session, names)) {
             return Optional.empty();

@@ -12,17 +12,17 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A new table that takes an old one's name at contract. Until then the name means the old table.
+ * A new table that takes an old one's name. {@link Handover} says which of the two has it.
  *
- * @param table the old table, qualified and quoted
- * @param staged the new one
+ * @param table that name, qualified and quoted
+ * @param staged the name of the one that waits, which at first is the new one
  * @param parts of the old table when the new one was made, so that a later change to them shows
  * @param converted the columns whose casts are {@link Conversions}
  */
 public record Replacement(String table, String staged, List<Part> parts, List<String> converted) {
     public static final SqlTemplate SCOPE = Definitions.template()
             .with("pair", new SqlTemplate().render("shard/replace#pair"))
-            .with("reach", Definitions.template().render("shard/replace#reach"));
+            .with("reach", Definitions.template().with("reached", "?::text[]").render("shard/replace#reach"));
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     public record Part(String label, String definition, boolean arbiter) {
@@ -72,13 +72,18 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
 
     /** Statements that give the new table the old one's owner, settings and grants, and no policies. */
     public String likeness(Session session) {
+        return sameAccess(session) + Sql.script(ask(session, "storage"));
+    }
+
+    /** The same without the settings of its storage. */
+    public String sameAccess(Session session) {
         ask(session, "lacking_set_right").stream().findAny().ifPresent(grant -> {
             throw ProblemException.refused(
                     "unsupported_table",
                     "our role may not SET ROLE to the owner of " + table + ", and so cannot give it the new table",
                     "run: " + grant);
         });
-        return Sql.script(ask(session, "settings"))
+        return Sql.script(ask(session, "access"))
                 + grants(session, table, staged)
                 + Sql.script(
                         session.texts(SCOPE.render("shard/replace#drop_policies"), (Object) new String[] {staged}));

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TradedNames;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -22,8 +23,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the new tables that take old ones' names wait for contract. In a schema of their own they have their final names
- * from the start, and so do their indexes and constraints.
+ * Where the new tables wait that take old ones' names, and from then on the old ones. In a schema of their own they have the
+ * same names throughout, and so do their indexes and constraints.
  */
 public record Staging(Session session, String schema, List<Replacement> replacements) {
     public static Staging of(Session session, Layout old, Plan plan) {
@@ -73,7 +74,7 @@ public record Staging(Session session, String schema, List<Replacement> replacem
                 .render("shard/replace#clear");
     }
 
-    /** Lets each role do with the new tables just what it may do with the old. Contract does this again. */
+    /** Lets each role do with the new tables just what it may do with the old. Each swap does this again. */
     void dress() {
         for (Replacement each : replacements) {
             if (Table.find(session, each.staged()).isEmpty()) {
@@ -103,7 +104,13 @@ public record Staging(Session session, String schema, List<Replacement> replacem
         return replacements.stream().collect(Collectors.toMap(Replacement::table, Replacement::staged));
     }
 
-    /** The table as it is named until contract. */
+    public static TradedNames traded(List<Replacement> replacements) {
+        Map<String, String> names = new HashMap<>(stagedNames(replacements));
+        replacements.forEach(each -> names.put(each.staged(), each.table()));
+        return new TradedNames(names, replacements.getFirst().stagingSchema());
+    }
+
+    /** The table as it is named while it waits. */
     static TableSpec staged(Session session, List<Replacement> replacements, TableSpec spec) {
         String staged = replacements.isEmpty()
                 ? null
@@ -114,25 +121,21 @@ public record Staging(Session session, String schema, List<Replacement> replacem
     }
 
     /**
-     * A layout is written with the names that hold after contract. This is the same one before it. If it reads records
-     * as the old layout does, it reads them through the old types, which is the round trip that a change of type must
-     * survive.
+     * A layout is written with the names that the application uses. This is the same one while its tables wait. If it reads
+     * records as the other layout does, it reads them through that one's types, which is the round trip that a change of type
+     * must survive.
      */
     public static Layout staged(Session session, List<Replacement> replacements, Layout next, Mapping old) {
         if (replacements.isEmpty()) {
             return next;
         }
         boolean asBefore = Objects.equals(next.record(), old.layout().record());
+        String record = asBefore ? old.query() : next.record();
         return renamed(
                 session,
                 replacements,
                 next,
-                readingStaged(
-                        session,
-                        replacements,
-                        old,
-                        asBefore ? old.query() : Objects.requireNonNull(next.record()),
-                        asBefore));
+                record == null ? null : readingStaged(session, replacements, old, record, asBefore));
     }
 
     /** The same, but with the fields that the record will have after contract. */
@@ -172,9 +175,12 @@ public record Staging(Session session, String schema, List<Replacement> replacem
                     && (inOldTypes
                             || session.isTrue("SELECT to_regclass(?) = to_regclass(?)", shortName, table.name()))) {
                 names.put(table.name(), shortName);
-                standIns.add("%s AS NOT MATERIALIZED (SELECT %s FROM %s)"
+                standIns.add("%s AS NOT MATERIALIZED (%s)"
                         .formatted(
-                                shortName, inOldTypes ? oldTypes(table, new Conversions(replacements)) : "*", staged));
+                                shortName,
+                                inOldTypes
+                                        ? inTypesOf(session, table, staged, new Conversions(replacements))
+                                        : "SELECT * FROM " + staged));
             }
         }
         String renamed = SqlText.renamed(query, names);
@@ -183,10 +189,42 @@ public record Staging(Session session, String schema, List<Replacement> replacem
                 : "WITH " + String.join(",\n", standIns) + "\nSELECT * FROM (\n" + renamed + "\n) r";
     }
 
+    /** A query for the waiting table's rows as the named one has them, with any generated column that only that one has. */
+    private static String inTypesOf(Session session, MappedTable table, String staged, Conversions conversions) {
+        List<Table.Column> columns = table.table().columns();
+        Map<String, String> computed = new HashMap<>();
+        if (columns.stream().anyMatch(Table.Column::generated)) {
+            session.query(
+                            Replacement.SCOPE.render("shard/replace#generated_in_one"),
+                            row -> Map.entry(row.getString(1), row.getString(2)),
+                            table.name(),
+                            staged)
+                    .forEach(entry -> computed.put(entry.getKey(), entry.getValue()));
+        }
+        List<Table.Column> shared = columns.stream()
+                .filter(column -> !computed.containsKey(column.name()))
+                .toList();
+        String rows = "SELECT " + oldTypes(table, shared, conversions) + " FROM " + staged;
+        return shared.equals(columns)
+                ? rows
+                : "SELECT %s FROM (%s) t"
+                        .formatted(
+                                Sql.list(
+                                        columns,
+                                        column -> shared.contains(column)
+                                                ? column.quoted()
+                                                : "(%s)::%s AS %s"
+                                                        .formatted(
+                                                                computed.get(column.name()),
+                                                                column.type(),
+                                                                column.quoted())),
+                                rows);
+    }
+
     /** A key stays as it is: it only widens, and a cast would keep its index from being used. */
-    private static String oldTypes(MappedTable table, Conversions conversions) {
+    private static String oldTypes(MappedTable table, List<Table.Column> columns, Conversions conversions) {
         return Sql.list(
-                table.table().columns(),
+                columns,
                 column -> table.key().contains(column.name())
                         ? column.quoted()
                         : conversions.convert(table.name(), column, column.quoted()) + "::" + column.type()

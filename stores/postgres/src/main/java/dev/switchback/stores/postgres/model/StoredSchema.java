@@ -19,7 +19,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_SHARD_2 = List.of(
             // One step a line, in the order in which they run.
-            "shard_2_gathered", "shard_2_direct_writers");
+            "shard_2_gathered", "shard_2_direct_writers", "shard_2_unvalidated");
 
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.

@@ -29,6 +29,7 @@ import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.MoveEnding;
+import dev.switchback.stores.postgres.shard.WayBack;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
@@ -105,15 +106,16 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
                 return;
             }
         }
-        new Installer(datasetShard, () -> List.of(datasetShard), orders, attempt).adopt(blueprint -> {
-            if (!isKnown(blueprint.old().fields())) {
-                throw ProblemException.refused(
-                        "schema_changed",
-                        "the empty tables do not have the fields of the plan",
-                        "make them as they were");
-            }
-            return "\n" + template.with("hasRows", hasRows).render("move/move_refill#unadmit");
-        });
+        new Installer(datasetShard, () -> List.of(datasetShard), WayBack.unused(datasetShard), orders, attempt)
+                .adopt(blueprint -> {
+                    if (!isKnown(blueprint.old().fields())) {
+                        throw ProblemException.refused(
+                                "schema_changed",
+                                "the empty tables do not have the fields of the plan",
+                                "make them as they were");
+                    }
+                    return "\n" + template.with("hasRows", hasRows).render("move/move_refill#unadmit");
+                });
     }
 
     /** It is then as a disk from before this move, and its fences stay closed until the readmit. */
@@ -133,7 +135,7 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
         if (expansion != null
                 && expansion.layout().value() < move.layout().id().value()
                 && installed.layout().equals(orders.layout().id())) {
-            new Installer(datasetShard, () -> List.of(datasetShard), orders, attempt)
+            new Installer(datasetShard, () -> List.of(datasetShard), WayBack.unused(datasetShard), orders, attempt)
                     .leaveEarlierMigration(installed, expansion);
         }
     }

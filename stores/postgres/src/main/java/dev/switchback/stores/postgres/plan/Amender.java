@@ -4,7 +4,9 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
@@ -48,6 +50,25 @@ import org.jspecify.annotations.Nullable;
 /** Works out an amendment, and tries it on the first shard of each store in a transaction that is rolled back. */
 public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     private static final String TAKEN_BACK = "the stores had an amendment that the controllers' backup lacked";
+
+    /** What one shard of a migration within its store calls for, as if there were no other. */
+    public static Inspection.Amended ofOneShard(DatasetShard shard, DatasetOrders orders) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        StoreSpec alone = new StoreSpec(
+                orders.store().name(), List.of(orders.store().shards().get(shard.index())));
+        return new Amender(
+                        new Inspector((_, _) -> shard.server()),
+                        new Inspection.OfAmendment(
+                                alone,
+                                orders.slicing(),
+                                orders.layout(),
+                                migration.layout(),
+                                migration.plan(),
+                                false,
+                                null,
+                                migration.amendment()))
+                .inspect();
+    }
 
     public Inspection.Amended inspect() {
         return lostAmendment()
@@ -267,7 +288,10 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     private List<String> fieldsOfNew(Session session, Blueprint blueprint) {
         Blueprint.Migration migration = blueprint.migration();
         return Table.names(new QueryDescriber(
-                        session, names(), "record", (migration == null ? blueprint.old() : migration.next()).query())
+                        session,
+                        names(),
+                        "record",
+                        (migration == null || blueprint.swapped() ? blueprint.old() : migration.next()).query())
                 .columns());
     }
 

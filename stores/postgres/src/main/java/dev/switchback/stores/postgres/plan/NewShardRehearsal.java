@@ -192,7 +192,7 @@ record NewShardRehearsal(
         List<DropTarget> columns =
                 origin.doomed().stream().filter(each -> each.column() != null).toList();
         Expansion expansion = new Expansion(
-                next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of(), List.of());
+                next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of(), List.of(), null);
         return Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
                 .beside(session, next, expansion, false);
     }

@@ -34,6 +34,9 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                     .heldBack()
                     .forEach(key -> copy.add(PostgresMirror.addNotValid(key) + "\n" + PostgresMirror.validate(key)));
         }
+        boolean swapsAtCutover = migration.expansion().handover() != null;
+        String takingNames =
+                migration.expansion().replacements().isEmpty() ? "" : "; the new tables take the old ones' names";
         return List.of(
                 step(
                         "expand",
@@ -59,16 +62,16 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                         List.of(migration.next().query())),
                 step(
                         "cutover",
-                        "serves reads from the new layout, refuses misfits, and opens the new tables to plain SQL",
-                        "the fence, for a moment",
+                        "serves reads from the new layout, refuses misfits, and opens the new tables to plain SQL"
+                                + (swapsAtCutover ? takingNames : ""),
+                        swapsAtCutover
+                                ? "the fence for a moment, then ACCESS EXCLUSIVE for another"
+                                : "the fence, for a moment",
                         true,
                         List.of()),
                 step(
                         "contract",
-                        "stops mirroring, and drops what only the old layout has"
-                                + (migration.expansion().replacements().isEmpty()
-                                        ? ""
-                                        : "; the new tables take the old ones' names"),
+                        "stops mirroring, and drops what only the old layout has" + (swapsAtCutover ? "" : takingNames),
                         "ACCESS EXCLUSIVE for a moment",
                         false,
                         List.of(DropTarget.dropStatements(migration.expansion().doomed()))));

@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -51,13 +52,14 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
      * INSERT draws it would if they came first, so that order alternates too.
      */
     public String lock(List<String> tables, List<String> sequences, LockMode mode, LockAttempt attempt) {
+        return lock(sequencesFirst(sequences, attempt), tables, mode, attempt);
+    }
+
+    /** The statement that locks them, or nothing if they come after the tables in this try. */
+    String sequencesFirst(List<String> sequences, LockAttempt attempt) {
         String block =
                 names.template().with("sequences", Sql.textArray(sequences)).render("shard/locks#sequences");
-        return lock(
-                sequences.isEmpty() || attempt.number() / 2 % 2 == 0 ? "" : "DO " + Sql.literal(block),
-                tables,
-                mode,
-                attempt);
+        return sequences.isEmpty() || attempt.number() / 2 % 2 == 0 ? "" : "DO " + Sql.literal(block);
     }
 
     /** For a step that may hold the fence, at which our own calls wait with their share of the structure lock. */
@@ -95,10 +97,21 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
             LockMode mode,
             LockAttempt attempt,
             String statements) {
+        commitSwap(session, sequencesFirst(sequences, attempt), tables, mode, attempt, statements);
+    }
+
+    /** The same, with statements that take other locks just before. */
+    void commitSwap(
+            Session session, String first, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
         // This may take seconds, for which no call must stand still.
-        session.execute(inOrder(tables, attempt).render("shard/locks#weakly"));
-        String last = lock(tables, sequences, mode, attempt) + statements;
+        keepFromAltering(session, tables, attempt);
+        String last = lock(first, tables, mode, attempt) + statements;
         server.codeSwapGate(names).during(() -> session.commit(last));
+    }
+
+    /** It holds up no reader or writer. */
+    void keepFromAltering(Session session, List<String> tables, LockAttempt attempt) {
+        session.execute(inOrder(tables, attempt).render("shard/locks#weakly"));
     }
 
     /** A transaction that holds a later table and wants an earlier one defeats us, so the order alternates. */
@@ -182,6 +195,15 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
                 layout,
                 installed.fields(),
                 doomed);
+    }
+
+    /** The same for two layouts in this database, of which the one that has the names comes first. */
+    Blueprint blueprint(
+            Session session, Installed installed, Layout old, Layout next, Expansion expansion, boolean attached) {
+        return expansion.swapped()
+                ? blueprint(session, installed, next, List.of())
+                        .beside(session, old, expansion.backwards(session, old), attached)
+                : blueprint(session, installed, old, List.of()).beside(session, next, expansion, attached);
     }
 
     /** The statement that keeps only each record's last entry, among those of an outbox that meet the condition. */

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -36,6 +36,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -56,6 +57,7 @@ public final class Installer {
 
     private final DatasetShard datasetShard;
     private final Supplier<List<DatasetShard>> store;
+    private final WayBack wayBack;
     private final SqlTemplate template;
     private final CodeSwap code;
     private final DatasetOrders dataset;
@@ -63,7 +65,12 @@ public final class Installer {
     private final LockAttempt attempt;
 
     public Installer(
-            DatasetShard datasetShard, Supplier<List<DatasetShard>> store, DatasetOrders dataset, LockAttempt attempt) {
+            DatasetShard datasetShard,
+            Supplier<List<DatasetShard>> store,
+            WayBack wayBack,
+            DatasetOrders dataset,
+            LockAttempt attempt) {
+        this.wayBack = wayBack;
         this.datasetShard = datasetShard;
         this.store = store;
         this.template = datasetShard.names().template();
@@ -99,6 +106,8 @@ public final class Installer {
                     && installed.expansion() == null
                     && dataset.migration() == null) {
                 followAlteredTables(installed);
+            } else if (orders.epoch().equals(installed.epoch()) && isOfThisMigration(installed)) {
+                followFences(installed);
             }
             return false;
         }
@@ -122,7 +131,7 @@ public final class Installer {
             installed = datasetShard.installed().orElseThrow();
         }
         if (expansion == null) {
-            TableSwap.validate(datasetShard);
+            new UnvalidatedKeys(datasetShard).validate(installed);
         }
         if (expansion != null && expansion.layout().equals(base.id())) {
             contract(installed, expansion, base);
@@ -136,10 +145,55 @@ public final class Installer {
             createTables(installed, mirroring);
         } else if (mirroring != null && expansion != null && installed.mirror() == null) {
             startMirroring(installed, expansion, mirroring);
+        } else if (expansion != null && expansion.handover() != null) {
+            handOver(installed);
         } else {
             raiseFences(installed, finish());
         }
         return true;
+    }
+
+    /** The fences come first. A cutover then waits for the names' lock, but nothing else keeps the orders from being done. */
+    private void handOver(Installed installed) {
+        raiseFences(installed, "");
+        try {
+            followFences(installed);
+        } catch (StoreException | ProblemException e) {
+            if (installed.swapped()
+                    || !(e instanceof StoreException failed && failed.kind() == StoreException.Kind.CONTENDED)) {
+                datasetShard.installed().filter(this::isOfThisMigration).ifPresent(this::finishHandover);
+            }
+            throw e;
+        }
+        finishHandover(installed);
+    }
+
+    private void finishHandover(Installed installed) {
+        if (orders.epoch().isAfter(installed.epoch())) {
+            datasetShard.stepFrom(
+                    installed,
+                    List.of(),
+                    LockMode.WRITERS,
+                    session -> session.commit(
+                            admission(template).with("epoch", orders.epoch()).render("shard/swap#finish")));
+        }
+    }
+
+    /** False if the names can go back only in the step that removes the new tables. */
+    private boolean followFences(Installed installed) {
+        NameSwap swap = new NameSwap(datasetShard, dataset, attempt);
+        if (swap.isDue(installed)) {
+            if (installed.swapped() && !wayBack.prepare(dataset, attempt)) {
+                return false;
+            }
+            datasetShard.installed().filter(this::isOfThisMigration).ifPresent(swap::run);
+        }
+        return true;
+    }
+
+    private boolean isOfThisMigration(Installed installed) {
+        MigrationOrders migration = dataset.migration();
+        return migration != null && migration.layout().id().equals(installed.mirror());
     }
 
     public static StoreException restoredFromBefore(Installed installed, Layout expected) {
@@ -264,8 +318,7 @@ public final class Installer {
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
                 new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingLayout(expansion.objects());
                 session.commit(TriggerCode.closeUntilMirrored(template, expansion.newTables())
-                        + template.with("expansion", Sql.literal(Json.text(expansion)))
-                                .fill("UPDATE ${state}.state SET expansion = ${expansion};"));
+                        + expansion.store(datasetShard.names()));
             }
         });
     }
@@ -318,10 +371,13 @@ public final class Installer {
             // A restore has undone the cutover. The fences decline again unless the shard has a verdict by now.
             raiseFences(installed, "");
         }
-        if (!expansion.replacements().isEmpty()) {
+        // As after a restore, or in a migration that an earlier release began.
+        boolean swapsNow = !expansion.replacements().isEmpty() && !expansion.swapped();
+        if (swapsNow) {
             OlderSnapshots.requireNone(datasetShard, installed);
         }
-        List<String> locked = TableSwap.toLock(datasetShard, installed.tables(), expansion);
+        List<String> locked =
+                swapsNow ? TableSwap.toLock(datasetShard, installed.tables(), expansion) : installed.tables();
         datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
             CodeVersion stamp = CodeVersion.read(session, datasetShard.names());
             if (dataset.migration() != null) {
@@ -336,8 +392,10 @@ public final class Installer {
             DropTarget.requireNoDependents(session, datasetShard.names(), expansion.dropped());
             String drop = DropTarget.drop(session, datasetShard.names(), expansion.dropped());
             String tellIndexes = FeedSources.atContract(session, datasetShard, installed, expansion, next);
-            if (!expansion.replacements().isEmpty()) {
+            ReplacedTables replaced = ReplacedTables.of(session, datasetShard.names(), expansion);
+            if (swapsNow) {
                 TableSwap.run(session, datasetShard, locked, attempt, expansion, requireVerdict + dropCode() + drop);
+                session.execute(replaced.drop());
                 Blueprint blueprint = datasetShard.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
                 // The orders are not yet carried out: the next rung validates the foreign keys.
@@ -350,9 +408,9 @@ public final class Installer {
                         + code.seal());
                 return;
             }
-            Blueprint blueprint = datasetShard.blueprint(session, installed, next, expansion.doomed());
+            Blueprint blueprint = datasetShard.blueprint(session, installed, next, expansion.dropped());
             code.prepare(session, blueprint);
-            session.commit(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt)
+            session.commit(datasetShard.lock(locked, replaced.sequences(), LockMode.EVERYONE, attempt)
                     + requireVerdict
                     + code.activate(blueprint)
                     + amended
@@ -361,8 +419,9 @@ public final class Installer {
                     + tellIndexes
                     + fences()
                     + drop
+                    + replaced.drop()
                     + code.seal()
-                    + finish());
+                    + (expansion.swapped() ? "" : finish()));
         });
     }
 
@@ -378,7 +437,17 @@ public final class Installer {
                 List.of(), LockMode.WRITERS, session -> session.begin("").commit(dropBallast()));
         // The way back comes first, and must not wait for whatever holds up the removal.
         raiseFences(before, "");
-        removeExpansion(before, expansion, old, "");
+        if (!(isOfThisMigration(before) && canSwapBack(expansion) && followFences(before))) {
+            removeExpansion(before, expansion, old, "");
+        }
+    }
+
+    /** If someone has dropped an old table, the new ones are all there is, and keep the names. */
+    private boolean canSwapBack(Expansion expansion) {
+        try (Session session = datasetShard.server().brief()) {
+            return expansion.swapped()
+                    && expansion.replacements().stream().allMatch(each -> session.hasRelation(each.staged()));
+        }
     }
 
     /** For a move's old store, on a disk from a migration that has since been removed. Its epochs are the move's to raise. */
@@ -400,10 +469,29 @@ public final class Installer {
                     dataset.name(),
                     kept);
         }
-        datasetShard.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
+        // Also on a disk from a migration whose layout the orders no longer have.
+        boolean swapsBack = canSwapBack(expansion);
+        List<String> locked = swapsBack ? TableSwap.toLock(datasetShard, before.tables(), expansion) : before.tables();
+        datasetShard.stepFrom(before, locked, LockMode.EVERYONE, session -> {
             KeptRows salvage = new KeptRows(datasetShard.names(), before);
-            // The new tables are closed, so the application need not be locked out while they are read.
-            session.execute(salvage.ofTables(expansion.newTables()));
+            if (swapsBack) {
+                List<String> going = expansion.newTables().stream()
+                        .map(Staging.traded(expansion.replacements())::of)
+                        .toList();
+                TableSwap.run(
+                        session,
+                        datasetShard,
+                        locked,
+                        attempt,
+                        expansion,
+                        salvage.ofRowsIn(going)
+                                + dropCode()
+                                + new LateChanges(session, datasetShard.names(), expansion.replacements())
+                                        .statements());
+            } else {
+                // The new tables are closed, so the application need not be locked out while they are read.
+                session.execute(salvage.ofTables(expansion.newTables()));
+            }
             String removal = salvage.ofOtherTables(expansion.objects())
                     + Expansion.remove(new InUse(session, datasetShard.names()).unused(expansion.objects()));
             // The columns go first, under the lock, because an adopted record is whatever columns there are.

@@ -16,12 +16,17 @@ public record KeptRows(Names names, Installed installed) {
 
     /** For the tables of a layout that is being removed. Nobody has been told of the writes that are still in its outbox. */
     public String ofTables(List<String> tables) {
-        return ofLayout(tables, false);
+        return ofLayout(template(tables), false);
+    }
+
+    /** The same for tables whose added columns are copied elsewhere. */
+    String ofRowsIn(List<String> tables) {
+        return ofLayout(template(tables).with("columnsCount", false), false);
     }
 
     /** For a store whose outbox may hold acknowledged values: an old store's, or those that an amendment has put there. */
     public String ofTablesAndOutbox(List<String> tables) {
-        return ofLayout(tables, true);
+        return ofLayout(template(tables), true);
     }
 
     /** For the tables among a plan's objects that hold no records. */
@@ -45,15 +50,15 @@ public record KeptRows(Names names, Installed installed) {
         return save(template(List.of()), "of_repairs");
     }
 
-    private String ofLayout(List<String> tables, boolean outboxCounts) {
-        return save(
-                template(tables).with("moving", installed.moving()).with("outboxCounts", outboxCounts), "of_layout");
+    private String ofLayout(SqlTemplate ofTables, boolean outboxCounts) {
+        return save(ofTables.with("moving", installed.moving()).with("outboxCounts", outboxCounts), "of_layout");
     }
 
     private SqlTemplate template(List<String> tables) {
         String kept = Sql.identifier("switchbackkept_" + names.dataset());
         SqlTemplate template = names.template()
                 .with("kept", kept)
+                .with("columnsCount", true)
                 .with("neverNull", Table.NEVER_NULL)
                 .with("keptName", Sql.literal(kept))
                 .with("lockMode", "'SHARE UPDATE EXCLUSIVE'")

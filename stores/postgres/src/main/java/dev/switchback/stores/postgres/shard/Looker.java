@@ -128,7 +128,7 @@ public record Looker(DatasetShard datasetShard) {
                         seen.open() && migration != null
                                 ? contractBlockers(session, seen, migration.plan())
                                 : List.of(),
-                        List.of(),
+                        cutoverBlockers(session, seen),
                         seen.open()
                                         && migration != null
                                         && installed
@@ -172,7 +172,9 @@ public record Looker(DatasetShard datasetShard) {
                 seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
                 seen.copiedRecords(),
                 migration != null && seen.round() == migration.verifyRound() ? seen.verifiedRecords() : 0,
-                Duration.ofMillis(seen.replicaLagMillis())));
+                Duration.ofMillis(seen.replicaLagMillis()),
+                NameSwap.due(installed, seen.routes()).orElse(null),
+                seen.built() && UnvalidatedKeys.exist(session, datasetShard.names())));
     }
 
     private Optional<Blocker> voided(Session session, Seen seen) {
@@ -184,11 +186,26 @@ public record Looker(DatasetShard datasetShard) {
                                 : new Changes(session, datasetShard.names()).lastChange(null)));
     }
 
+    private static List<Blocker> cutoverBlockers(Session session, Seen seen) {
+        Expansion expansion = seen.installed().expansion();
+        if (expansion == null || expansion.handover() == null || expansion.swapped() || seen.verifiedRound() == 0) {
+            return List.of();
+        }
+        List<Blocker> blockers = TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
+                .blockers();
+        session.commit("");
+        return blockers;
+    }
+
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {
         Expansion expansion = Objects.requireNonNull(seen.installed().expansion());
         List<Blocker> blockers =
                 inTheWayOfDropping(session, datasetShard.names(), expansion.dropped(), expansion.strays());
-        if (!expansion.replacements().isEmpty()) {
+        if (expansion.swapped()) {
+            ReplacedTables.dependents(session, datasetShard.names(), expansion)
+                    .filter(found -> !blockers.contains(found))
+                    .ifPresent(blockers::add);
+        } else if (!expansion.replacements().isEmpty()) {
             blockers.addAll(TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
                     .blockers());
         }

@@ -33,7 +33,8 @@ public record PostgresShard(
         DatasetShard datasetShard,
         Supplier<List<DatasetShard>> store,
         CommitMode ending,
-        Consumer<DatasetOrders> catchUp)
+        Consumer<DatasetOrders> catchUp,
+        WayBack wayBack)
         implements Shard {
     private static final int VERSIONS_AT_ONCE = 2_000;
 
@@ -42,7 +43,7 @@ public record PostgresShard(
     }
 
     public PostgresShard(DatasetShard datasetShard, CommitMode ending) {
-        this(datasetShard, () -> List.of(datasetShard), ending, _ -> {});
+        this(datasetShard, () -> List.of(datasetShard), ending, _ -> {}, WayBack.unused(datasetShard));
     }
 
     @Override
@@ -80,7 +81,7 @@ public record PostgresShard(
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) {
-        Runnable step = () -> new Installer(datasetShard, store, orders, attempt).apply();
+        Runnable step = () -> new Installer(datasetShard, store, wayBack, orders, attempt).apply();
         if (orders.migration() == null) {
             catchUp.accept(orders);
             datasetShard.server().routineSteps().inTurn(step);

@@ -38,13 +38,20 @@ import org.jspecify.annotations.Nullable;
  * because a name in them has changed.
  *
  * @param move present if the other layout is in another store
+ * @param unasked the amendment is this shard's own, under the number that it has already
  */
 public record Regeneration(
         DatasetShard datasetShard,
         Layout old,
         Layout next,
         @Nullable Move move,
-        @Nullable Amendment amendment) {
+        @Nullable Amendment amendment,
+        boolean unasked) {
+
+    public Regeneration(
+            DatasetShard datasetShard, Layout old, Layout next, @Nullable Move move, @Nullable Amendment amendment) {
+        this(datasetShard, old, next, move, amendment, false);
+    }
 
     public void run(LockAttempt attempt) {
         run(attempt, _ -> true);
@@ -56,7 +63,7 @@ public record Regeneration(
         prepare(installed, attempt)
                 .ifPresent(stamp -> datasetShard.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
                     if (!stamp.isOfEarlierRelease() || mayUpgrade.test(session)) {
-                        swap(session, installed, stamp.lacks(amendment), attempt);
+                        swap(session, installed, amends(stamp), attempt);
                     }
                 }));
     }
@@ -77,7 +84,7 @@ public record Regeneration(
                     // In one database the next swap's own carrying would write over them.
                     || (move == null && stamp.valuesOwed() && OwedValues.areDue(session, datasetShard.names()))
                     || stamp.amendment() > CodeVersion.numberOf(amendment)
-                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease() || isRespelled(session))) {
+                    || !(amends(stamp) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
             }
             new Annexes(datasetShard, installed, move).create();
@@ -88,7 +95,7 @@ public record Regeneration(
         }
         Redefiner redefiner = Redefiner.of(datasetShard.names(), Alteration.of(amendment), isInOldStore())
                 .overruling(restarted);
-        if (stamp.lacks(amendment)) {
+        if (amends(stamp)) {
             redefiner.giveObjects(datasetShard, installed);
         }
         if (!missing.isEmpty()) {
@@ -101,7 +108,7 @@ public record Regeneration(
                         + Sql.lines(missing, AddedColumn::statement));
             });
         }
-        if (stamp.lacks(amendment)) {
+        if (amends(stamp)) {
             // Each old shard had the amended rules when amend looked, so one that differs is on an earlier disk.
             List<Redefinition> drops =
                     move != null && move.isOld() ? Alteration.of(amendment).dropsOfRebuiltRules() : List.of();
@@ -200,9 +207,13 @@ public record Regeneration(
                         Keys.installed(session, datasetShard.names(), datasetShard.slicing()),
                         installed,
                         old)
-                : datasetShard
-                        .blueprint(session, installed, old, List.of())
-                        .beside(session, next, Objects.requireNonNull(installed.expansion()), installed.attached());
+                : datasetShard.blueprint(
+                        session,
+                        installed,
+                        old,
+                        next,
+                        Objects.requireNonNull(installed.expansion()),
+                        installed.attached());
     }
 
     public List<AddedColumn> missingColumns(Session session) {
@@ -248,6 +259,10 @@ public record Regeneration(
     /** A move's other store would keep the earlier name, so there the change waits to be undone. */
     private boolean isRespelled(Session session) {
         return move == null && new Spellings(session, datasetShard.names()).callForRefit();
+    }
+
+    private boolean amends(CodeVersion stamp) {
+        return unasked || stamp.lacks(amendment);
     }
 
     private boolean isInOldStore() {

@@ -23,12 +23,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds what a {@link TableSwap} would lose or stumble on. {@code plan} refuses that, and contract's gate asks again. */
+/** Finds what a {@link TableSwap} would lose or stumble on. {@code plan} refuses that, and cutover's gate and each swap ask again. */
 public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
     private static final String CODE = "not_carried";
     private static final String ABOUT_REPLICATION =
-            "the subscriber misses every write while the table is out of replication, so either"
-                    + " use ALTER TABLE instead, or take it out now and have the subscriber copy it afresh after contract";
+            "a subscription follows its table and not the name, so use ALTER TABLE instead, or drop the subscription";
 
     /** It must be in a transaction. */
     public static TableSwapCheck of(Session session, List<Replacement> replacements, Expansion expansion) {
@@ -57,18 +56,29 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                         Replacement.SCOPE.render("shard/replace#uncarried"),
                         row -> Blocker.of(
                                 CODE,
-                                row.getString(1) + " cannot be carried to the new table",
-                                row.getBoolean(2) ? ABOUT_REPLICATION : "drop it, and make it again after contract"),
+                                row.getString(1) + " cannot be carried to the " + (expansion.swapped() ? "old" : "new")
+                                        + " table",
+                                row.getBoolean(2) ? ABOUT_REPLICATION : "drop it, and make it again after " + step()),
                         tables,
                         going));
         session()
                 .texts(Replacement.SCOPE.render("shard/replace#beyond_our_rights"), tables)
                 .forEach(fact -> blockers.add(Blocker.of(
                         CODE,
-                        fact + ", so Switchback's role could not point it at the new table",
+                        fact + ", so Switchback's role could not point it at the other table",
                         "make that role a member of the owner's, and let both CREATE in the schema")));
         for (Replacement each : tableSwap.replacements()) {
             each.ask(session(), "clashes").forEach(fact -> blockers.add(Blocker.of(CODE, fact, "change it in create")));
+            blockers.addAll(session()
+                    .query(
+                            Replacement.SCOPE.render("shard/replace#unpublishable"),
+                            row -> Blocker.of(CODE, row.getString(1), row.getString(2)),
+                            each.table(),
+                            each.staged()));
+            if (expansion.swapped()) {
+                // The old table is not meant to have all that the new one has.
+                continue;
+            }
             if (isPartitioned(each.table())) {
                 blockers.add(Blocker.of(
                         CODE,
@@ -81,7 +91,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                     .forEach(fact -> blockers.add(Blocker.of(
                             CODE,
                             fact + ", and would still do so with the new type",
-                            "drop it, and make it again from its own SQL after contract")));
+                            "drop it, and make it again from its own SQL after " + step())));
         }
         Map<String, String> staged = Staging.stagedNames(tableSwap.replacements());
         tableSwap.foreignKeys().stream()
@@ -92,7 +102,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                                 + " cannot be added to a partitioned table without a scan under a lock",
                         staged.containsKey(key.table())
                                 ? "declare it in create, under that name"
-                                : "drop it, and make it again after contract")));
+                                : "drop it, and make it again after " + step())));
         return blockers;
     }
 
@@ -104,7 +114,8 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                         && namesake(part, made).isPresent())
                 .forEach(part -> blockers.add(Blocker.of(
                         CODE,
-                        replacement.table() + " has lost its " + part.label() + ", which contract would bring back",
+                        replacement.table() + " has lost its " + part.label() + ", which " + step()
+                                + " would bring back",
                         "run amend, or drop it from " + replacement.staged())));
         for (Part part : present) {
             Optional<Part> namesake = namesake(part, made);
@@ -129,10 +140,10 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
         return others.stream().filter(each -> each.label().equals(part.label())).findFirst();
     }
 
-    /** Makes what contract will make, on the new tables and on empty copies of the others, and takes it back. */
+    /** Makes what the swap will make, on the new tables and on empty copies of the others, and takes it back. */
     public void tryOut(String scratchSchema) {
         Map<String, String> names = new HashMap<>(Staging.stagedNames(tableSwap.replacements()));
-        List<Attachment> attached = Replacement.attachments(session(), tableSwap.oldRelations());
+        List<Attachment> attached = Replacement.attachments(session(), tableSwap.namedRelations());
         session().execute("SAVEPOINT trial");
         tableSwap.views().forEach(view -> standIn(view.name(), names, scratchSchema));
         for (TableSwap.ForeignKey key : tableSwap.foreignKeys()) {
@@ -144,15 +155,13 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                 }
             }
         }
-        tableSwap.views().forEach(view -> attempt("view " + view.name(), view.sql(), names));
+        tableSwap.views().forEach(view -> attempt(view.label(), view.sql(), names));
         tableSwap
                 .foreignKeys()
                 .forEach(key -> attempt("foreign key " + key.name() + " on " + key.table(), key.add(), names));
         for (Attachment each : attached) {
             if (each.kind() == Attachment.Kind.TRIGGER || each.kind() == Attachment.Kind.POLICY) {
-                String drop =
-                        "DROP %s IF EXISTS %s ON %s;".formatted(each.kind(), Sql.identifier(each.name()), each.table());
-                attempt(each.label(), drop + each.sql(), names);
+                attempt(each.label(), each.dropIfExists() + each.sql(), names);
             } else if (tableSwap.adds(each)) {
                 attempt(each.label(), each.sql(), names);
             }
@@ -177,23 +186,38 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                     ? ProblemException.refused(
                             CODE,
                             "the " + label + " does not fit the new table: " + e.getMessage(),
-                            "change one of them, or drop it and make it again after contract")
+                            "change one of them, or drop it and make it again after " + step())
                     : e;
         }
     }
 
-    /** What the application will notice at contract. */
+    private String step() {
+        return expansion.handover() == null ? "contract" : expansion.swapped() ? "the rollback" : "cutover";
+    }
+
+    /** What the application will notice. */
     public Remarks remarks() {
         Remarks remarks = new Remarks();
+        boolean atCutover = expansion.handover() != null;
+        String swap = atCutover ? "Each swap" : "Contract";
+        if (!atCutover) {
+            remarks.warn(
+                    "late_swap",
+                    "a plan that normalizes records or drops a kept table's columns swaps the names only at contract, so SQL cannot try the new tables while there is a way back",
+                    "make that change in a migration of its own");
+        }
         for (Replacement each : tableSwap.replacements()) {
-            remarks.note("Plain SQL uses the old " + each.table() + " until contract. Then the new one, "
-                    + each.staged() + ", takes its name, owner, grants, sequences, triggers, policies and comments.");
+            remarks.note("At " + (atCutover ? "a full cutover" : "contract") + " the new " + each.table()
+                    + " takes the old one's name, owner, grants, sequences, triggers, policies, publications and comments"
+                    + (atCutover ? ", and rollback swaps them back" : "") + ". The table without the name waits as "
+                    + each.staged() + ".");
             List<String> retyped = each.ask(session(), "retyped");
             if (!retyped.isEmpty()) {
                 remarks.warn(
                         "result_type",
-                        "contract changes " + each.table() + "." + String.join(", ", retyped)
-                                + ". As after ALTER TABLE, a statement that was prepared on the server and returns such a column then fails with 0A000",
+                        step() + " changes " + each.table() + "." + String.join(", ", retyped)
+                                + ". As after ALTER TABLE, a statement that was prepared on the server and returns such a column then fails once with 0A000"
+                                + (atCutover ? ", and so at each swap, a rollback's too" : ""),
                         "have the application prepare again: pgjdbc does so by itself with autosave=conservative");
             }
             session()
@@ -220,12 +244,11 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                                                     "check that no ON CONFLICT names the old columns, and that nothing needs the old rule")));
         }
         if (!tableSwap.views().isEmpty()) {
-            remarks.note(
-                    "Contract makes these views again: " + Sql.list(tableSwap.views(), TableSwap.View::name) + ".");
+            remarks.note(swap + " makes these views again: " + Sql.list(tableSwap.views(), TableSwap.View::name) + ".");
         }
         if (!tableSwap.foreignKeys().isEmpty()) {
             remarks.note(
-                    "Contract adds these foreign keys again as NOT VALID, and validates them with no lock on writers: "
+                    swap + " adds these foreign keys again as NOT VALID, and validates them with no lock on writers: "
                             + Sql.list(tableSwap.foreignKeys(), key -> key.name() + " on " + key.table()) + ".");
         }
         return remarks;

@@ -7,10 +7,12 @@ import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TradedNames;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -57,7 +59,7 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     }
 
     /** By way of spare names, since two columns may have swapped theirs. */
-    private static String renaming(
+    static String renaming(
             List<Changes.Column> columns,
             Function<Changes.Column, @Nullable String> from,
             Function<Changes.Column, @Nullable String> to) {
@@ -86,7 +88,8 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
                 added,
                 Stream.of(old, next)
                         .filter(layout -> !added.isEmpty() && takesEveryColumn(layout))
-                        .collect(Collectors.toMap(layout -> layout.id().value(), this::asUnderstood))));
+                        .collect(Collectors.toMap(layout -> layout.id().value(), this::asUnderstood)),
+                TradedNames.NONE));
     }
 
     private boolean canBeLeftOut() {
@@ -129,7 +132,10 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     private String asUnderstood(Layout layout) {
         String view = session.texts(
                         names.template().render("shard/changes#view_of_layout"),
-                        layout.id().equals(old.id()) ? "old" : "new")
+                        layout.id().equals(old.id())
+                                        != Installed.require(session, names).swapped()
+                                ? "old"
+                                : "new")
                 .getFirst();
         List<Lexeme> lexemes = SqlText.statements(view).getFirst();
         int last = lexemes.stream().map(Lexeme::text).toList().lastIndexOf(")");

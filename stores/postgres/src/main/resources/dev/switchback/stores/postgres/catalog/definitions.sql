@@ -6,7 +6,7 @@ SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO, YMD'; SET LOCAL interval
 SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = 'hex'; SET LOCAL standard_conforming_strings = on
 
 -- name: ours
-'^switchback(fn|mv|old)?_'
+'^switchback(fn|mv|old|ex|gone)?_'
 
 -- name: comments
 (SELECT string_agg(format('COMMENT ON %s IS %L;', CASE

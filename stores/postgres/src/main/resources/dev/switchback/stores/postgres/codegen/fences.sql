@@ -161,7 +161,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the table was adopted',
       HINT = 'Retry it.';
   END IF;
-  RETURN _open;
+  RETURN _open OR ${swapped};
 END $switchback$;
 
 -- The fence check of routed traffic: each slice's epoch.

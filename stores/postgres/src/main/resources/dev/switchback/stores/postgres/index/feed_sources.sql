@@ -123,6 +123,10 @@ END $upgrade$;
 -- ${matched} is the new layout if the contract changes no record, and otherwise the old.
 UPDATE ${feed}.layouts SET source = source || jsonb_build_object('layout', ${matched}) WHERE coalesce((source ->> 'layout')::bigint, ${old}) = ${old};
 
+-- name: at_swap
+-- Each swap has a note of its own, so that a catch-up which began before it does not take it away.
+UPDATE ${feed}.layouts SET source = source || jsonb_build_object('stale swap ' || (SELECT generation FROM ${state}.state), true);
+
 -- name: unchanged
 SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${now})))
 

@@ -1,4 +1,4 @@
--- A new table that takes an old one's name. It waits in a schema of its own, and contract moves it into the old one's place.
+-- A new table that takes an old one's name. Whichever of the two lacks it waits in a schema of its own. swap.sql has them trade places.
 
 -- name: create
 -- The schema is closed, since a table here would outlast a right that is revoked on the old one, or on its schema.
@@ -67,8 +67,8 @@ ${pair}
 SELECT format('GRANT %s TO %I WITH SET TRUE', relowner::regrole, current_user) FROM pair JOIN pg_class c ON c.oid = old_id
 WHERE CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN NOT pg_has_role(relowner, 'SET') END
 
--- name: settings
--- The old table's owner, row security and settings. A storage option that the plan gave stays.
+-- name: access
+-- The old table's owner, row security and replica identity.
 ${pair},
 old AS (SELECT c.* FROM pair, pg_class c WHERE c.oid = old_id)
 SELECT format('GRANT USAGE, CREATE ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s;', f.relnamespace::regnamespace, old.relowner::regrole, f.oid::regclass)
@@ -80,7 +80,11 @@ FROM pair, old
 UNION ALL
 SELECT format('ALTER TABLE %s REPLICA IDENTITY %s;', f.oid::regclass, CASE old.relreplident WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END)
 FROM old, family f WHERE old.relreplident IN ('f', 'n')
-UNION ALL
+
+-- name: storage
+-- The old table's settings. A storage option that the plan gave stays.
+${pair},
+old AS (SELECT c.* FROM pair, pg_class c WHERE c.oid = old_id)
 SELECT format('ALTER TABLE %s SET (%s%I = %L);', f.oid::regclass, part.prefix, given.option_name, given.option_value)
 FROM old, family f, LATERAL (VALUES ('', old.oid, f.oid), ('toast.', old.reltoastrelid, f.reltoastrelid)) part(prefix, source, target),
      pg_options_to_table((SELECT reloptions FROM pg_class WHERE oid = part.source)) given
@@ -150,56 +154,26 @@ WHERE c.attidentity <> '' AND (a.attrelid, a.attname) = (new_id, c.name) AND a.a
   AND o.seqrelid = pg_get_serial_sequence(old_id::text, c.name)::regclass AND n.seqrelid = pg_get_serial_sequence(new_id::text, c.name)::regclass
 
 -- name: comments
-WITH o AS (SELECT ?::regclass::oid AS id),
-piece(class, id, part) AS (SELECT 'pg_class'::regclass, id, n FROM o, generate_series(0, (SELECT relnatts FROM pg_class WHERE oid = o.id)) n)
+-- Those of the first relation, and of the columns that the second has too.
+WITH o AS (SELECT ?::regclass::oid AS id, ?::regclass::oid AS successor),
+piece(class, id, part) AS (
+  SELECT 'pg_class'::regclass, id, 0 FROM o
+  UNION ALL
+  SELECT 'pg_class'::regclass, id, own.attnum FROM o, pg_attribute own JOIN pg_attribute other USING (attname)
+  WHERE own.attrelid = id AND other.attrelid = successor AND own.attnum > 0)
 SELECT coalesce(${comments}, '')
 
 -- name: drop_policies
 SELECT format('DROP POLICY %I ON %s;', polname, polrelid::regclass) FROM pg_policy WHERE polrelid = ANY (?::text[]::regclass[])
 
--- name: sequences
--- The sequences that the old table owns or draws from. One that a column owns would go with the table, so it is let go
--- before the drop, and taken over after. An identity's cannot be let go, and is made again where it stood.
-${pair},
-used AS (
-  SELECT DISTINCT ON (s.seqrelid) s.*, s.seqrelid::regclass AS sequence, c.*, d.deptype, 'switchback.position_' || s.seqrelid AS position,
-         CASE WHEN (SELECT typlen FROM pg_type WHERE oid = c.new_type AND typname IN ('int4', 'int8'))
-                 > (SELECT typlen FROM pg_type WHERE oid = s.seqtypid) THEN c.becomes END AS wider,
-         CASE s.seqtypid WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 ELSE 9223372036854775807 END AS most
-  FROM pair, namesake c,
-       LATERAL (SELECT objid, deptype FROM pg_depend
-                WHERE classid = 'pg_class'::regclass AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, old_id, c.attnum)
-                UNION ALL
-                SELECT refobjid, 'n' FROM pg_attrdef f JOIN pg_depend ON (classid, objid) = (f.tableoid, f.oid)
-                WHERE (adrelid, adnum) = (old_id, c.attnum) AND refclassid = 'pg_class'::regclass) d
-       JOIN pg_sequence s ON s.seqrelid = d.objid JOIN pg_class q ON q.oid = s.seqrelid
-  WHERE pg_has_role(q.relowner, 'USAGE')
-  ORDER BY s.seqrelid, d.deptype)
-SELECT sequence AS name, deptype = 'i' AS identity, format('ALTER SEQUENCE %s CACHE %s;', sequence, seqcache) AS lock,
-       CASE deptype
-         WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY NONE;', sequence)
-         WHEN 'i' THEN format('ALTER SEQUENCE %s CACHE %s; SELECT set_config(%L, last_value || '' '' || is_called, true) FROM %1$s; ALTER TABLE %4$s ALTER %5$I DROP DEFAULT;',
-                              sequence, seqcache, position, new_id, name)
-         ELSE '' END AS release,
-       CASE deptype
-         WHEN 'i' THEN format('ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s START %s INCREMENT %s CACHE %s %s);', old_id, name,
-                              CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, sequence, seqstart, seqincrement, seqcache,
-                              concat_ws(' ', 'MINVALUE ' || nullif(seqmin, -most - 1), 'MAXVALUE ' || nullif(seqmax, most), CASE WHEN seqcycle THEN 'CYCLE' END))
-                    || format('SELECT setval(%L, split_part(current_setting(%L), '' '', 1)::bigint, split_part(current_setting(%2$L), '' '', 2)::boolean);',
-                              sequence, position)
-         ELSE concat('ALTER SEQUENCE ' || sequence || ' AS ' || wider || ';',
-                     CASE deptype WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%I;', sequence, old_id, name) END) END AS take
-FROM pair, used WHERE deptype <> 'n' OR wider IS NOT NULL
-
--- name: move_in
-${pair}
-SELECT format('ALTER TABLE %s SET SCHEMA %s;', f.oid::regclass, old.relnamespace::regnamespace)
-FROM pair, family f, pg_class old WHERE old.oid = old_id AND f.relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = new_id)
+-- name: drop_statistics
+SELECT format('DROP STATISTICS %s.%I;', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext
+WHERE stxrelid = ?::regclass AND stxname = ?
 
 -- name: reach
 -- The old tables, at depth 0, and the views over them.
 WITH RECURSIVE reach(id, depth) AS (
-  SELECT unnest(?::text[]::regclass[])::oid, 0
+  SELECT unnest(${reached}::regclass[])::oid, 0
   UNION
   SELECT v.oid, depth + 1
   FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.classid) = ('pg_class'::regclass, reach.id, 'pg_rewrite'::regclass)
@@ -245,14 +219,15 @@ UNION ALL SELECT format('index %I', c.relname), CASE WHEN indisunique THEN 'UNIQ
 -- name: uncarried
 -- What hangs on the old tables or on the views over them, and would stop their drop or silently go with it.
 ${reach},
-going AS (SELECT id FROM reach UNION SELECT to_regclass(name) FROM unnest(?::text[]) name),
+going AS (SELECT id FROM reach UNION
+          SELECT coalesce(relid, to_regclass(name)) FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true),
 needed(class, id) AS (
   SELECT 'pg_class'::regclass, id FROM reach
   UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id
   UNION SELECT d.classid, d.objid FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, reach.id, 'i')
         JOIN pg_sequence s ON d.classid = 'pg_class'::regclass AND s.seqrelid = d.objid)
 SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END,
-       d.classid = 'pg_publication_rel'::regclass AS replicates
+       false AS replicates
 FROM needed JOIN pg_depend d ON (d.refclassid, d.refobjid) = (needed.class, needed.id)
 LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (d.classid, d.objid)
 WHERE CASE d.deptype
@@ -260,7 +235,7 @@ WHERE CASE d.deptype
                             WHERE (own.classid, own.objid, own.refclassid, own.refobjid) = (d.classid, d.objid, 'pg_class'::regclass, going.id) AND own.deptype <> 'n')
             AND NOT EXISTS (SELECT FROM pg_constraint k WHERE (k.tableoid, k.oid) = (d.classid, d.objid) AND k.contype = 'f')
             AND NOT EXISTS (SELECT FROM pg_class v JOIN pg_namespace n ON n.oid = v.relnamespace WHERE v.oid = r.ev_class AND n.nspname ~ ${ours})
-  WHEN 'a' THEN d.classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_policy,pg_attrdef,pg_statistic_ext}'::regclass[]) END
+  WHEN 'a' THEN d.classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_policy,pg_attrdef,pg_statistic_ext,pg_publication_rel}'::regclass[]) END
 UNION SELECT format('the %s security label of %s', provider, id::regclass), false FROM reach JOIN pg_seclabel ON (classoid, objoid) = ('pg_class'::regclass, id)
 UNION SELECT format('the subscription that writes %s', id::regclass), true FROM reach JOIN pg_subscription_rel ON srrelid = id
 UNION SELECT format('the place of %s in an extension', id::regclass), false FROM reach JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, id, 'e')
@@ -276,6 +251,18 @@ FROM reach JOIN pg_class c ON c.oid = id, unnest(ARRAY[c.relowner, quote_ident(c
 WHERE NOT has_schema_privilege(role, c.relnamespace, 'CREATE') AND (depth > 0 OR role = quote_ident(current_user)::regrole)
 ORDER BY 1
 
+-- name: unpublishable
+${pair}
+SELECT message, next FROM pair JOIN pg_publication_rel ON prrelid = old_id JOIN pg_publication p ON p.oid = prpubid,
+LATERAL (
+  SELECT format('the publication %I is owned by %s, so Switchback''s role could not point it at the other table',
+                pubname, pubowner::regrole), 'make that role a member of the owner''s'
+  WHERE NOT pg_has_role(pubowner, 'USAGE')
+  UNION ALL
+  SELECT format('the publication %I would send the rows of %s under its partitions'' names', pubname, old_id),
+         format('run: ALTER PUBLICATION %I SET (publish_via_partition_root)', pubname)
+  FROM pg_class WHERE oid = new_id AND relkind = 'p' AND NOT pubviaroot) why(message, next)
+
 -- name: clashes
 ${pair}
 SELECT format('the name of %s is taken by %s', n.oid::regclass, pg_describe_object(taken.tableoid, taken.oid, 0))
@@ -286,6 +273,12 @@ WHERE old.oid = old_id AND (n.oid IN (SELECT oid FROM family) OR n.oid IN (SELEC
 UNION ALL
 SELECT format('the identity column %I cannot be %s', name, becomes) FROM namesake
 WHERE attidentity <> '' AND new_type <> ALL ('{smallint,integer,bigint}'::regtype[])
+
+-- name: generated_in_one
+-- The generated columns that only one of the two tables has, with their expressions.
+${pair}
+SELECT attname, pg_get_expr(adbin, adrelid) FROM pair, pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+WHERE attrelid IN (old_id, new_id) AND attgenerated <> '' AND attname NOT IN (SELECT name FROM namesake)
 
 -- name: retyped
 ${pair}
@@ -330,7 +323,6 @@ WHERE k.confrelid = old_id AND k.conrelid <> ALL (?::text[]::regclass[]) AND (a.
 ORDER BY 1
 
 -- name: remember_unvalidated
-CREATE TABLE IF NOT EXISTS ${state}.unvalidated (relation text NOT NULL, name text NOT NULL);
 INSERT INTO ${state}.unvalidated SELECT * FROM unnest(${relations}, ${keyNames});
 -- A table's extended statistics were made just now, and hold nothing. An empty name stands for those.
 INSERT INTO ${state}.unvalidated SELECT name, '' FROM unnest(${replaced}) name WHERE EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = name::regclass);

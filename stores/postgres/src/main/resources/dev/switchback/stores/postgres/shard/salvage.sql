@@ -73,7 +73,7 @@ FROM unnest(${installed}) WITH ORDINALITY listed(name, place) WHERE name = ANY (
 -- name: of_layout
 SELECT source, 'no record holds ' || string_agg(quote_ident(attname), ', ' ORDER BY attnum), format('num_nonnulls(%s) > 0', string_agg(format('t.%I', attname), ', '))
 FROM (${going}) g JOIN pg_attribute ON attrelid = source AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-WHERE stored IS NOT NULL AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = stored) GROUP BY source
+WHERE ${columnsCount} AND stored IS NOT NULL AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = stored) GROUP BY source
 UNION ALL
 SELECT source, 'its record key is null', string_agg(format('t.%I IS NULL', attname), ' OR ')
 FROM (${going}) g JOIN pg_attribute a ON attrelid = source AND attname = ANY (key) AND NOT ${neverNull} GROUP BY source

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a shard's functions and triggers are generated from. {@link Generator} generates them.
  *
- * @param old the only layout, or the old one of two; it defines the record
+ * @param old the only layout, or the old one of two; it defines the record. While the names are {@link #swapped}, "old" and
+ *     "new" mean each other, here and in all the functions.
  * @param move present if its other layout is in another store
  */
 public record Blueprint(
@@ -121,6 +122,18 @@ public record Blueprint(
 
     public Blueprint in(Move part) {
         return new Blueprint(keys, generation, old, fields, null, part);
+    }
+
+    /** Whether the migration's new tables have the names, and so the role of the old ones. */
+    public boolean swapped() {
+        return migration != null && migration.expansion().swapped();
+    }
+
+    /** Whether it replaces a table of the other layout, or is replaced by one. */
+    public boolean sharesItsName(MappedTable table) {
+        return migration != null
+                && migration.expansion().replacements().stream()
+                        .anyMatch(each -> List.of(each.table(), each.staged()).contains(table.name()));
     }
 
     public boolean isOfAGroup() {
@@ -227,9 +240,13 @@ public record Blueprint(
                                 migration == null
                                         ? ""
                                         : migration.next().layout().name()))
+                .with("swapped", swapped())
+                .with(
+                        "newLayout",
+                        migration == null ? 0 : migration.next().layout().id().value())
                 .with(
                         "mirror",
-                        migration == null ? 0 : migration.next().layout().id().value());
+                        migration == null ? 0 : migration.expansion().layout().value());
         return move == null ? ordinary : MoveValues.addTo(ordinary, keys, move);
     }
 

@@ -74,6 +74,7 @@ final class WrittenCode {
             filled = filled.with(
                     "decide",
                     template.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
+                            .with("noteOldSide", noteOldSide())
                             .render(TEMPLATES + "new_table"));
         }
         return filled.with("collect", TriggerEvent.choose(this::collect)).render(TEMPLATES + "function");
@@ -152,18 +153,22 @@ final class WrittenCode {
             updated = template.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
                     .render(TEMPLATES + "updates_old_only");
         }
-        Blueprint.Migration migration = blueprint.migration();
-        String noteOldSide = template.with(
-                        "nameGoes", migration == null || !migration.expansion().replaces(table.name()))
-                .with("oldWrittenAt", Sql.literal(template.fill("${state}.old_layout_written_at")))
-                .render(TEMPLATES + "note_old_side");
+
         return template.with(
                         "keyChangeCheck",
                         keyChangeCheck(blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
-                .with("noteOldSide", noteOldSide)
+                .with("noteOldSide", noteOldSide())
                 .with("insertedOld", inserted)
                 .with("updatedOld", updated)
                 .with("deletedOld", deleted);
+    }
+
+    /** For contract's gate, if contract will drop what this table has of the old layout and give its name to no other. */
+    private String noteOldSide() {
+        boolean isOld = blueprint.old().has(table.name()) != blueprint.swapped();
+        return template.with("nameGoes", isOld && !blueprint.sharesItsName(table))
+                .with("oldWrittenAt", Sql.literal(template.fill("${state}.old_layout_written_at")))
+                .render(TEMPLATES + "note_old_side");
     }
 
     private String keyChangeCheck(List<MappedTable> mirrored) {

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Fills in facts.sql, fact_kinds.sql and reach.sql: all that a shard's layouts, functions and verdict rest on. */
 public record Facts(Blueprint blueprint) {
@@ -176,7 +177,14 @@ public record Facts(Blueprint blueprint) {
             return template.render("codegen/drift/facts#matters_alone");
         }
         List<Replacement> replacements = migration.expansion().replacements();
-        return template.with("droppedTables", oldTables(table -> blueprint.isDropped(table) && !isReplaced(table)))
+        return template.with(
+                        "droppedTables",
+                        Sql.textArray(Stream.concat(
+                                        blueprint.droppedTables().stream(),
+                                        blueprint.newTables().stream().filter(_ -> blueprint.swapped()))
+                                .filter(table -> !blueprint.sharesItsName(table))
+                                .map(MappedTable::name)
+                                .toList()))
                 .with("replacedTables", oldTables(this::isReplaced))
                 .with(
                         "narrowedTables",

@@ -271,12 +271,18 @@ public final class LayoutCode implements RecordCode {
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {
+        Respellings respellings = new Respellings(blueprint, form);
+        String orDiffers = Sql.join(
+                "",
+                compared(table),
+                column -> " OR "
+                        + respellings.differsWhileWaiting(table, column).orElseGet(() -> differs(column, asElements)));
         return template.with("rowType", rowType(table))
                 .with("wantedColumns", Sql.columns("w.", table.storedNames()))
                 .with("heldColumns", Sql.columns("h.", table.storedNames()))
                 .with("wantedKey", keys.of("w.", table.key()))
                 .with("heldKey", keys.of("h.", table.key()))
-                .with("differing", differing(table, wanted(table), held, orDiffers(compared(table), asElements)))
+                .with("differing", differing(table, wanted(table), held, orDiffers))
                 .render("codegen/record/layout#difference");
     }
 

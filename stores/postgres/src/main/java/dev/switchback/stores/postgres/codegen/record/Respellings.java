@@ -4,7 +4,9 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
+import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Optional;
 
 /**
  * Fills in respellings.sql, for the columns whose new type keeps each value but spells it in its own way: json that becomes jsonb, and a numeric with another
@@ -44,22 +46,33 @@ public record Respellings(Blueprint blueprint, RecordForm form) {
 
     private String valueOf(MappedTable table, Column column, String prefix) {
         String held = prefix + column.quoted();
-        if (!isRespelled(table, column)) {
-            return held;
-        }
+        return isRespelled(table, column) ? valueOf(column, held) : held;
+    }
+
+    private static String valueOf(Column column, String held) {
         return column.isJson() ? held + "::jsonb" : "trim_scale(" + held + ")";
+    }
+
+    /** While the names are swapped, the old table's own spelling is no difference. A condition on the rows {@code w} and {@code h}. */
+    Optional<String> differsWhileWaiting(MappedTable table, Column column) {
+        return blueprint.swapped() && !blueprint.old().has(table.name()) && isRespelled(table, column)
+                ? Optional.of(valueOf(column, "w." + column.quoted()) + " IS DISTINCT FROM "
+                        + valueOf(column, "h." + column.quoted()))
+                : Optional.empty();
     }
 
     /** A key's spelling is its record's name, so that must stay. */
     private boolean isRespelled(MappedTable table, Column column) {
         Blueprint.Migration migration = blueprint.migration();
-        if (migration == null || table.identity().contains(column.name())) {
+        if (migration == null
+                || migration.expansion().replacements().isEmpty()
+                || table.identity().contains(column.name())) {
             return false;
         }
-        return migration.expansion().replacements().stream()
-                .filter(replacement -> replacement.table().equals(table.name()))
-                .flatMap(replacement -> blueprint.newTables().stream()
-                        .filter(next -> next.name().equals(replacement.staged())))
+        String twin =
+                Staging.traded(migration.expansion().replacements()).names().get(table.name());
+        return blueprint.tables().stream()
+                .filter(other -> other.name().equals(twin))
                 .flatMap(next -> next.table().exactColumn(column.name()).stream())
                 .anyMatch(next -> column.baseType().equals("json")
                         ? next.baseType().equals("jsonb")

@@ -194,5 +194,9 @@ END $switchback$;
 
 -- name: sides
 -- Nobody may write the new tables while they are closed, so what went past our triggers there does not count.
-SELECT coalesce(bool_or(NOT is_new), false) AS in_old, coalesce(bool_or(is_new AND open), false) AS in_new
-FROM (SELECT s.expansion -> 'record_keys' -> relation IS NOT NULL AS is_new FROM ${code}.bypassed, ${state}.state s) b, (SELECT bool_or(open) AS open FROM ${state}.fences) f
+-- The name that a new table has once it is swapped is listed as the one that it replaces.
+SELECT coalesce(bool_or(NOT is_new), false) AS in_old, coalesce(bool_or(is_new AND (open OR swapped)), false) AS in_new
+FROM (SELECT swapped, (s.expansion -> 'record_keys' -> relation IS NOT NULL) <> (swapped AND EXISTS (
+               SELECT FROM jsonb_array_elements(s.expansion -> 'replacements') r
+               WHERE relation IN (r ->> 'table', r ->> 'staged'))) AS is_new
+      FROM ${code}.bypassed, ${state}.state s, coalesce((s.expansion #> '{handover, swapped}')::boolean, false) swapped) b, (SELECT bool_or(open) AS open FROM ${state}.fences) f

@@ -184,6 +184,8 @@ EXISTS (SELECT FROM (${keys}) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatc
   ELSIF ${code}.enter() THEN
 ${keyChangeCheck}
     _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+  _old_side := _named;
+  ${noteOldSide}
   ELSIF _named THEN
     PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
   ELSE

@@ -22,7 +22,7 @@ ${blurChecks}
 END $switchback$;
 
 CREATE FUNCTION ${code}.misfits_refused(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
-  SELECT open OR authority = ${mirror} FROM ${state}.fences WHERE slice = ${sliceOfK}
+  SELECT ${swapped} OR open OR authority = ${mirror} FROM ${state}.fences WHERE slice = ${sliceOfK}
 $switchback$;
 
 -- One subtransaction for the whole set. When that fails, halving finds the records at fault. But where the old tables have rules that

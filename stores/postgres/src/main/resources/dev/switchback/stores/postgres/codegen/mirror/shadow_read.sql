@@ -24,6 +24,9 @@ BEGIN
     in_new := clock_timestamp() - _began;
     differs := true;
   END;
+  IF ${swapped} THEN
+    SELECT in_new, in_old INTO in_old, in_new;
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.shadow_read(_parts text[]) RETURNS TABLE (differs boolean, old_micros bigint, new_micros bigint)

@@ -55,8 +55,9 @@ END $switchback$;
 CREATE FUNCTION ${code}.mend(k ${code}.key, _source text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY[k];
-  _cut_over boolean := (SELECT authority = ${mirror} FROM ${state}.fences WHERE slice = ${sliceOfK});
-  _from_new boolean := _source = 'NEW' OR _source = 'AUTHORITY' AND _cut_over;
+  _cut_over boolean := (SELECT authority = ${newLayout} FROM ${state}.fences WHERE slice = ${sliceOfK});
+  _from_new boolean := _source = CASE WHEN ${swapped} THEN 'OLD' ELSE 'NEW' END
+                       OR _source = 'AUTHORITY' AND _cut_over;
 BEGIN
   PERFORM ${code}.lock_roots(_keys), ${code}.bump(_keys, (_from_new <> _cut_over)::integer);
   IF ${code}.diagnose(k) IS NOT NULL THEN

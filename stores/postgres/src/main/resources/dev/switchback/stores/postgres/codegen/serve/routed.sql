@@ -333,7 +333,7 @@ ${hearWarnings});
 (SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK})
 
 -- name: load_authority
-CASE WHEN ${authority} = ${mirror} AND NOT ${code}.owes() AND NOT (SELECT ${code}.old_is_ahead()) THEN ${loadNew} ELSE ${loadOld} END
+CASE WHEN ${authority} = ${newLayout} AND NOT ${code}.owes() AND NOT (SELECT ${code}.old_is_ahead()) THEN ${loadNew} ELSE ${loadOld} END
 
 -- name: before_list
   IF _epochs <> ${code}.epochs() THEN

@@ -1,0 +1,209 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.AgreedTables;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TradedNames;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.SpentCode;
+import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Handover;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Has the names follow the fences: the new tables have them while every slice of the shard is cut over, and the old ones
+ * otherwise. The functions are made again with the layouts in each other's roles, so the table that the application writes is
+ * always mirrored in the same way. All that takes time comes before the lock.
+ */
+record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt attempt) {
+    /** A rollback goes on without the names after one turn, so that turn should get past a busy table's ordinary transactions. */
+    private static final int TRIES_ON_THE_WAY_BACK = 6;
+
+    private record Standing(boolean verified, boolean settled) {}
+
+    /** Where the names are, if they should be elsewhere. */
+    static Optional<String> due(Installed installed, List<Route> routes) {
+        Expansion expansion = installed.expansion();
+        if (expansion == null
+                || expansion.handover() == null
+                || expansion.swapped()
+                        == routes.stream().allMatch(route -> route.authority().equals(expansion.layout()))) {
+            return Optional.empty();
+        }
+        return Optional.of("SQL still uses the " + (expansion.swapped() ? "new " : "old ")
+                + Sql.list(expansion.replacements(), Replacement::table));
+    }
+
+    boolean isDue(Installed installed) {
+        try (Session session = datasetShard.server().brief()) {
+            return due(installed, session.records(template().render("shard/shard#routes"), Route.class))
+                    .isPresent();
+        }
+    }
+
+    /** Gives the names to the tables that wait. */
+    void run(Installed installed) {
+        Expansion expansion = Objects.requireNonNull(installed.expansion());
+        if (!expansion.swapped()) {
+            OlderSnapshots.requireNone(datasetShard, installed);
+        }
+        List<String> locked = TableSwap.toLock(datasetShard, installed.tables(), expansion);
+        datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+            if (due(installed, session.records(template().render("shard/shard#routes"), Route.class))
+                    .isPresent()) {
+                swap(session, installed, expansion, locked);
+            }
+        });
+    }
+
+    private void swap(Session session, Installed installed, Expansion expansion, List<String> locked) {
+        Names names = datasetShard.names();
+        CodeVersion stamp = CodeVersion.read(session, names);
+        new UnvalidatedKeys(datasetShard).interrupt(session);
+        datasetShard.keepFromAltering(session, locked, attempt);
+        requireFit(session, expansion, stamp);
+        TableSwapCheck.of(session, expansion.replacements(), expansion).require();
+
+        CodeSwap code = new CodeSwap(names);
+        Blueprint blueprint = blueprintAfterwards(session, installed, expansion);
+        code.prepare(session, blueprint);
+        Facts.inherit(session, names);
+        // Planned now, so that the application does not wait for that.
+        session.execute(stamp.statements(names) + template().fill("SELECT count(*) FROM ${code}.facts()"));
+        boolean sameRecords = FeedSources.showAlike(session, expansion.replacements());
+        String tellIndexes = FeedSources.atSwap(session, datasetShard, installed, expansion);
+
+        SqlTemplate template = ofSwap(session, expansion, blueprint).with("amendment", stamp.amendment());
+        TableSwapCheck marked = TableSwapCheck.of(session, expansion.replacements(), expansion);
+        marked.require();
+        TableSwap swap = marked.tableSwap();
+        SwapScript.Written script = SwapScript.of(swap, names);
+        SpentCode spent = new SpentCode(names);
+        String statements = Sql.script(List.of(
+                template.render("shard/swap#require_unchanged"),
+                script.statements(),
+                template.render("shard/swap#trade_marks"),
+                sameRecords ? template.render("shard/swap#same_records") : "",
+                code.activate(blueprint),
+                expansion.after(script.handover()).store(names),
+                script.handover().swapped()
+                        ? template.with("digests", swap.digests()).render("shard/swap#note_digests")
+                        : "",
+                tellIndexes,
+                template.render("shard/swap#settle"),
+                code.seal(),
+                spent.setAside(session)));
+        commit(session, swap, locked, statements, expansion.swapped() ? TRIES_ON_THE_WAY_BACK : 1);
+        spent.empty(session);
+    }
+
+    private void commit(Session session, TableSwap swap, List<String> locked, String statements, int tries) {
+        session.execute("SAVEPOINT locking");
+        for (int tried = 0; ; tried++) {
+            LockAttempt next = new LockAttempt(attempt.number() + tried, attempt.patience());
+            try {
+                datasetShard.commitSwap(
+                        session, swap.firstLocks(datasetShard, next), locked, LockMode.EVERYONE, next, statements);
+                return;
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.CONTENDED || attempt.number() > 0 || tried + 1 == tries) {
+                    throw e;
+                }
+                // The pause lets those through who have queued behind this try.
+                session.execute("ROLLBACK TO locking; SELECT pg_sleep(0.05)");
+            }
+        }
+    }
+
+    private void requireFit(Session session, Expansion expansion, CodeVersion stamp) {
+        MigrationOrders migration = migration();
+        stamp.requireNotAheadOf(migration.amendment());
+        Standing standing = session.records(template().render("shard/swap#note_standing"), Standing.class)
+                .getFirst();
+        if (migration.stage() == MigrationOrders.Stage.DISCARDING) {
+            return;
+        }
+        if (stamp.hasYetToFinish(migration.amendment()) || AttachedPartitions.areDue(session, datasetShard.names())) {
+            throw StoreException.notReady("the waiting tables have yet to get an amendment, or a partition's rows");
+        }
+        if (!standing.settled()) {
+            throw ProblemException.refused("schema_changed", "a migrating table has been altered", "run amend");
+        }
+        if (!expansion.swapped() && !standing.verified()) {
+            throw ProblemException.refused("verdict_void", "the verdict no longer stands", "run verify");
+        }
+    }
+
+    /** From the tables as they will be called, and with the identities and foreign keys that they will have. */
+    private Blueprint blueprintAfterwards(Session session, Installed installed, Expansion expansion) {
+        TableSwap swap = TableSwap.read(session, expansion.replacements(), expansion);
+        TradedNames traded = Staging.traded(expansion.replacements());
+        Keys.useOwnOperators(session, datasetShard.names(), installed.tables());
+        Map<String, Table> present = Table.findAll(session, installed.tables()).stream()
+                .collect(Collectors.toMap(Table::name, table -> table));
+        List<Table.ForeignKey> keys = present.values().stream()
+                .flatMap(table -> table.foreignKeys().stream())
+                .map(key -> swap.moves(key) ? key : traded.of(key))
+                .toList();
+        List<Table> future = present.values().stream()
+                .map(table -> table.inPlaceOf(Objects.requireNonNull(present.get(traded.of(table.name()))), keys))
+                .toList();
+        new AgreedTables(future, List.of(), Map.of(), traded).set(session);
+
+        Handover handover = new Handover(!expansion.swapped(), List.of(), Map.of(), Map.of());
+        return datasetShard.blueprint(
+                session, installed, orders.layout(), migration().layout(), expansion.after(handover), true);
+    }
+
+    private SqlTemplate ofSwap(Session session, Expansion expansion, Blueprint blueprint) {
+        List<Replacement> replacements = expansion.replacements();
+        String mark =
+                TableSwap.over(Staging.traded(replacements).names().keySet()).render("shard/swap#mark");
+        return template()
+                .with("mark", mark)
+                .with(
+                        "marked",
+                        Sql.literal(session.plainQuery(mark, row -> row.getString(1))
+                                .getFirst()))
+                .with(
+                        "named",
+                        Sql.textArray(
+                                replacements.stream().map(Replacement::table).toList()))
+                .with(
+                        "waiting",
+                        Sql.textArray(
+                                replacements.stream().map(Replacement::staged).toList()))
+                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("digest", template().render("codegen/drift/facts#digest"));
+    }
+
+    private MigrationOrders migration() {
+        return Objects.requireNonNull(orders.migration());
+    }
+
+    private SqlTemplate template() {
+        return datasetShard.names().template();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.Objects;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the old tables what only the new ones got while they had the names, before the application returns to them. A rollback
+ * must need no other command first, so this does on one shard what {@code amend} and {@code repair} would.
+ *
+ * @param survey works out the amendment that this shard alone calls for
+ */
+public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspection.Amended> survey) {
+    private static final Logger LOG = LoggerFactory.getLogger(WayBack.class);
+    private static final int RECORDS_AT_ONCE = 200;
+
+    /** For a shard that takes no step of a migration within its store. */
+    public static WayBack unused(DatasetShard datasetShard) {
+        return new WayBack(datasetShard, _ -> {
+            throw new IllegalStateException("no names change hands here");
+        });
+    }
+
+    /** False if the migration is being removed, and the tables have changed in a way that only {@link LateChanges} carries. */
+    boolean prepare(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        carryValues();
+        repair(orders, attempt);
+        try {
+            try (Session session = datasetShard.server().background()) {
+                DeferredDrops.requireDrops(session, datasetShard.names());
+            }
+            amend(orders, migration, attempt);
+        } catch (ProblemException refused) {
+            if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
+                throw refused;
+            }
+            LOG.warn("{}: the old tables get a change under their lock: {}", orders.name(), refused.getMessage());
+            return false;
+        }
+        return true;
+    }
+
+    private void amend(DatasetOrders orders, MigrationOrders migration, LockAttempt attempt) {
+        if (isAltered()) {
+            Inspection.Amended found = survey.apply(orders);
+            if (!found.layout().equals(migration.layout())) {
+                throw ProblemException.refused("schema_changed", "the new layout's record has changed", "run amend");
+            }
+            Amendment own = new Amendment(CodeVersion.numberOf(migration.amendment()), found.structures());
+            new Regeneration(datasetShard, orders.layout(), migration.layout(), null, own, true).run(attempt);
+        } else {
+            new Regeneration(datasetShard, orders.layout(), migration.layout(), null, migration.amendment())
+                    .run(attempt);
+        }
+        carryValues();
+    }
+
+    private boolean isAltered() {
+        Names names = datasetShard.names();
+        try (Session session = datasetShard.server().background()) {
+            Expansion expansion = Installed.require(session, names).expansion();
+            return expansion != null
+                    && (session.isTrue(names.template().render("codegen/drift/amend#shape_changed"))
+                            || new Changes(session, names)
+                                    .gainedRules().stream().anyMatch(rule -> expansion.replaces(rule.holder())));
+        }
+    }
+
+    private void carryValues() {
+        try (Session session = datasetShard.server().background()) {
+            Partitions.follow(session, datasetShard.names());
+        }
+        OwedValues values = new OwedValues(datasetShard);
+        while (values.carrySome()) {
+            // A chunk at a time.
+        }
+        try (Session session = datasetShard.server().brief()) {
+            Names names = datasetShard.names();
+            if ((CodeVersion.read(session, names).valuesOwed() && OwedValues.areDue(session, names))
+                    || AttachedPartitions.areDue(session, names)) {
+                throw StoreException.notReady("some values have yet to reach the old tables");
+            }
+        }
+    }
+
+    private void repair(DatasetOrders orders, LockAttempt attempt) {
+        if (!hasUnmirroredWrites()) {
+            return;
+        }
+        try (Session session = datasetShard.server().background()) {
+            session.execute(datasetShard.names().template().render("shard/swap#reopen_round"));
+        }
+        PostgresMirror mirror = new PostgresMirror(datasetShard);
+        mirror.beginRound(orders, attempt, MigrationOrders.RepairSource.NEW);
+        while (mirror.verify(RECORDS_AT_ONCE) != Mirror.NOTHING_FREE) {
+            // The store keeps the progress.
+        }
+        mirror.finishRound();
+        if (hasUnmirroredWrites()) {
+            throw StoreException.notReady("what was loaded into the new tables has yet to reach the old ones");
+        }
+    }
+
+    private boolean hasUnmirroredWrites() {
+        SqlTemplate template = datasetShard.names().template();
+        try (Session session = datasetShard.server().background()) {
+            return session.isTrue(template.with("sides", template.render("codegen/capture/bypasses#sides"))
+                    .render("shard/swap#has_unmirrored_writes"));
+        }
+    }
+}
