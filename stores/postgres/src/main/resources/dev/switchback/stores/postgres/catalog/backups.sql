@@ -88,7 +88,8 @@ WITH RECURSIVE made(id) AS (
   SELECT objid FROM made JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, id)
   WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i'))
 SELECT format('GRANT SELECT ON %s TO %I;', c.oid::regclass, r.rolname) FROM (${readers}) r, pg_class c
-WHERE c.relkind IN ('r', 'p', 'S') AND c.oid IN (TABLE made) AND c.relowner = quote_ident(current_user)::regrole AND NOT has_table_privilege(r.oid, c.oid, 'SELECT')
+WHERE c.relkind IN ('r', 'p', 'S') AND c.oid IN (TABLE made) AND pg_has_role(c.relowner, 'USAGE')
+  AND NOT has_table_privilege(r.oid, c.oid, 'SELECT')
 
 -- name: trigger_rights
 -- These run as our role, so a reader must not put them on a table of its own. A table's owner needs them to add a partition.
