@@ -24,4 +24,9 @@ Eight bytes for each kept record.
 ## What failed on the way
 The first two tries did not show it. Counter 8 never comes again, since the first sweep puts the floor at 100. At 105 the tombstone stayed, until a readmit had raised the epoch.
 
-Read, and not fixed: at a later version `amend` still fills a column that is null or at its default. A version does not tell whether the record was updated, or deleted and made again.
+## At any later version
+At a later version `amend` fills only a column that is null or at its default. But a version does not tell whether the record was updated, or deleted and made again, and the new one got `red`.
+A write that deletes a record now drops its kept values (`forget_added`). A lone routed update pays nothing for that, and any other write one look at an empty table.
+Doing it as the courier clears the entry would have missed a record that is made again at once. All three cases of `norOneThatWasDeletedMeanwhileAndHasNoneOfItsOwn` failed before.
+
+A further table's row that is deleted and made again, within a record that stays, still gets its earlier value.

@@ -7,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +93,28 @@ class AddedValuesTest {
             }
             assertThat(next.texts("SELECT coalesce(colour, 'none') FROM boxes WHERE id = 3"))
                     .containsExactly(amended ? "blue" : "none");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SQL", "lone", "batch"})
+    void norOneThatWasDeletedMeanwhileAndHasNoneOfItsOwn(String way) throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("INSERT INTO boxes VALUES (3, 0, 'red'), (4, 0, 'blue')"));
+            rig.rollBack();
+            Operation delete = rig.operation(Operation.Kind.DELETE, List.of("3"), null);
+            Operation patch = rig.operation(Operation.Kind.PATCH, List.of("4"), "{\"weight\": 1}");
+            Rig.served(
+                    switch (way) {
+                        case "SQL" -> rig.wrapped("DELETE FROM boxes WHERE id = 3; UPDATE boxes SET weight = 1");
+                        case "lone" -> rig.batch(List.of(delete));
+                        default -> rig.batch(List.of(delete, patch));
+                    });
+            Rig.served(rig.wrapped("INSERT INTO boxes VALUES (3, 0)"));
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+
+            assertThat(rig.amend().old.texts(ROWS)).contains("(3,0,)").anyMatch(row -> row.endsWith("blue)"));
         }
     }
 

@@ -265,6 +265,16 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+-- Follows a write in this store. A record that it has deleted must leave no values to the next one with its key.
+CREATE FUNCTION ${code}.forget_added(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (SELECT FROM ${move}.added) THEN
+    DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(
+      SELECT (SELECT t.ctid FROM ${move}.added t WHERE ${versionMatches})
+      FROM unnest(_keys) k WHERE NOT ${code}.has_record(ROW(${keyOfK}))));
+  END IF;
+END $switchback$;
+
 -- Follows the storing of a chunk of the copy. A courier has brought the records that are _held, with later values.
 CREATE FUNCTION ${code}.keep_added_of_copy(
   _link integer, _parcel ${code}.parcel, _held ${code}.item[], _versions ${code}.item[])

@@ -26,7 +26,9 @@ CREATE FUNCTION ${code}.post(_keys ${code}.key[], _together boolean) RETURNS voi
 BEGIN
   IF _keys = '{}' THEN
     RETURN;
-  ELSIF NOT ${isOld} THEN
+  END IF;
+  PERFORM ${code}.forget_added(_keys);
+  IF NOT ${isOld} THEN
     PERFORM ${code}.hold_written(_keys);
     IF current_setting(${writer}, true) = 'routed' AND current_setting(${writtenLink}, true) <> '' THEN
       PERFORM ${code}.note_step(_keys, false, true, NULL);
@@ -84,7 +86,7 @@ BEGIN
     END IF;
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
-  PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
+  PERFORM ${code}.bump(_keys, 1), ${code}.forget_added(_keys), set_config('switchback.captured', 'on', true);
   IF NOT ${isOld} THEN
     PERFORM ${code}.hold_written(_keys);
     RETURN;
