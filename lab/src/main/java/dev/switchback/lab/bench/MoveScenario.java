@@ -13,9 +13,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -25,6 +27,12 @@ import picocli.CommandLine.Option;
         description = "The main job across two servers, beside logical replication and an offline COPY.")
 final class MoveScenario implements Callable<Integer> {
     private static final String NEW_STORE = "target";
+
+    enum Peer {
+        SUBSCRIPTIONS,
+        SNAPSHOT,
+        PGCOPYDB
+    }
 
     private record Ours(JobRun job, long bytes, double secondsToResume, long failedInOutage) {}
 
@@ -44,6 +52,12 @@ final class MoveScenario implements Callable<Integer> {
                     "The most cores that all processes of a side may use between them. Default: ${DEFAULT-VALUE}.")
     private int cores = 8;
 
+    @Option(
+            names = "--peer",
+            paramLabel = "subscriptions|snapshot|pgcopydb",
+            description = "Run only this peer. Default: all, and pgcopydb if it is installed.")
+    private Optional<Peer> peer = Optional.empty();
+
     @Override
     public Integer call() throws InterruptedException {
         if (setup.shards != 1) {
@@ -53,21 +67,40 @@ final class MoveScenario implements Callable<Integer> {
         Cores.confineTo(cores);
         List<Ours> ours = new ArrayList<>();
         Map<ReplicationPeer.Sync, List<PeerRun>> peers = new TreeMap<>();
+        List<PeerRun> snapshots = new ArrayList<>();
         List<Double> limits = new ArrayList<>();
         race.alternate(setup, (side, run) -> {
             switch (side) {
                 case SWITCHBACK -> ours.add(onNewFleet(run, this::runJob));
                 case PEER -> {
-                    for (ReplicationPeer.Sync sync : ReplicationPeer.Sync.values()) {
+                    for (ReplicationPeer.Sync sync : syncs()) {
                         peers.computeIfAbsent(sync, first -> new ArrayList<>())
                                 .add(onNewFleet(run, rig -> runPeer(rig, sync)));
+                    }
+                    if (peer.map(Peer.PGCOPYDB::equals).orElseGet(PgcopydbPeer::isInstalled)) {
+                        snapshots.add(onNewFleet(run, this::runPgcopydb));
                     }
                 }
                 case LIMIT -> limits.add(onNewFleet(run, rig -> copy(rig).offlineSeconds()));
             }
         });
+        BenchReport report = report(ours, peers, limits);
         return Race.finish(
-                report(ours, peers, limits), ours.stream().map(Ours::job).toList());
+                snapshots.isEmpty() ? report : report.peer("pgcopydb", snapshots),
+                ours.stream().map(Ours::job).toList());
+    }
+
+    private List<ReplicationPeer.Sync> syncs() {
+        return Stream.of(ReplicationPeer.Sync.values())
+                .filter(sync ->
+                        peer.map(only -> only.name().equals(sync.name())).orElse(true))
+                .toList();
+    }
+
+    private PeerRun runPgcopydb(Rig rig) {
+        try (Job job = Job.adoptToMove(rig, NEW_STORE)) {
+            return new PgcopydbPeer(rig, rig.shards(), DirectShards.of(rig.fleet(), NEW_STORE)).run(setup, job);
+        }
     }
 
     private <T> T onNewFleet(int run, Function<Rig, T> side) {
