@@ -15,6 +15,7 @@ public final class SqlState {
     public static final String INVALID_TRANSACTION_TERMINATION = "2D000";
     public static final String INVALID_SCHEMA_NAME = "3F000";
     public static final String SERIALIZATION_FAILURE = "40001";
+    public static final String UNDEFINED_OBJECT = "42704";
     public static final String UNDEFINED_TABLE = "42P01";
     public static final String OUT_OF_MEMORY = "53200";
     public static final String TOO_MANY_CONNECTIONS = "53300";

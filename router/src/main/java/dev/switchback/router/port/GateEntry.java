@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record GateEntry(
         String gate,
+        @Nullable String latch,
         boolean checksEveryCommit,
         @Nullable LayoutId layout,
         boolean old,

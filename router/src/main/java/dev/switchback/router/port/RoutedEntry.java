@@ -54,6 +54,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public @Nullable String latch() {
+        return admission.latch();
+    }
+
+    @Override
     public CompletableFuture<?> settle(List<String> notes) {
         return shared.settlements().ofWrites(notes, reads());
     }

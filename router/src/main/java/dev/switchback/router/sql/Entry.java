@@ -29,6 +29,10 @@ public interface Entry {
     /** The view that each transaction locks first, qualified and quoted. */
     String gate();
 
+    /** In a move, the constraint that each transaction then names, which is gone once the store's answer has changed. */
+    @Nullable
+    String latch();
+
     /**
      * After a commit for which the server raised {@code SB001}. Completes once every copy has it.
      *

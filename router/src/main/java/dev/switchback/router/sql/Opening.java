@@ -36,6 +36,11 @@ final class Opening {
             server.run("SAVEPOINT switchback").onFailure(failed);
         }
         server.run(Slot.GATE, "LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
+        if (entry.latch() != null) {
+            // Like LOCK, this takes no snapshot.
+            server.run(Slot.LATCH, "SET CONSTRAINTS " + entry.latch() + " IMMEDIATE")
+                    .onFailure(failed);
+        }
         if (letsGo && entry.mode() == Entry.Mode.ALONE) {
             server.run("SELECT").onFailure(failed);
         }

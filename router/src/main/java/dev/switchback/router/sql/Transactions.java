@@ -152,6 +152,7 @@ final class Transactions {
     private void failedAtGate(Diagnostic error) {
         boolean isGone = error.is(SqlState.INVALID_SCHEMA_NAME)
                 || error.is(SqlState.UNDEFINED_TABLE)
+                || error.is(SqlState.UNDEFINED_OBJECT)
                 || error.is(SqlState.INVALID_SQL_STATEMENT_NAME);
         if (!isGone || !startsOver(tries >= QUICK_TRIES)) {
             host.report(error);

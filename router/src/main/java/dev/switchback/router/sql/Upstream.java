@@ -40,6 +40,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         ORPHANS,
         BEGIN,
         GATE,
+        LATCH,
         UNSETTLED,
         CONSTRAINTS,
         SEAL,

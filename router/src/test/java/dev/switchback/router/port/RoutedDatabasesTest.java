@@ -176,6 +176,7 @@ class RoutedDatabasesTest {
         Database database = databases.named(name);
         GateEntry admission = new GateEntry(
                 "gate",
+                null,
                 false,
                 old ? OLD : NEW,
                 old,

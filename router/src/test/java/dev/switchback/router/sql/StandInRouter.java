@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The rest of a router, with one database {@code notes}. Its calls succeed at once, but for those that a test holds. */
 final class StandInRouter implements Databases, Database, Room, Roster {
@@ -146,6 +147,11 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         @Override
         public Mode mode() {
             return mode;
+        }
+
+        @Override
+        public @Nullable String latch() {
+            return null;
         }
 
         @Override

@@ -262,6 +262,22 @@ class GateTest {
         }
     }
 
+    /** Any change to a schema would have every session plan everything anew. */
+    @Test
+    void aHandoffTurnsTheGateAndChangesNoSchema() throws SQLException {
+        String schemas = "SELECT concat(oid, ' ', xmin) FROM pg_namespace ORDER BY 1";
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                PortSession port = new PortSession(move.old, "main")) {
+            port.begin().run("COMMIT");
+            List<String> before = move.old.texts(schemas);
+
+            move.cutOver();
+
+            assertTurned(port);
+            assertThat(move.old.texts(schemas)).isEqualTo(before);
+        }
+    }
+
     @Test
     void aSweepLeavesTheGateAlone() throws SQLException {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
@@ -286,7 +302,7 @@ class GateTest {
     }
 
     private static void assertTurned(PortSession port) throws SQLException {
-        assertFails(port::begin, "3F000");
+        assertThatThrownBy(port::begin).extracting("SQLState").isIn("3F000", "42704");
         port.run("ROLLBACK");
     }
 

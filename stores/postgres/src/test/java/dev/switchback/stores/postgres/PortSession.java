@@ -48,7 +48,10 @@ final class PortSession implements AutoCloseable {
             enter();
         }
         notes.clear();
-        return run("BEGIN " + modes + "; LOCK " + admission.get("gate").asString() + " IN ROW EXCLUSIVE MODE");
+        return run("BEGIN " + modes + "; LOCK " + admission.get("gate").asString() + " IN ROW EXCLUSIVE MODE"
+                + (admission.has("latch")
+                        ? "; SET CONSTRAINTS " + admission.get("latch").asString() + " IMMEDIATE"
+                        : ""));
     }
 
     PortSession run(String sql) throws SQLException {

@@ -31,7 +31,10 @@ public record CodeSwap(Names names) {
                 + "\n" + names.template().render("codegen/blueprint/record_form#point_indexes_at_shown")
                 + "\n" + UnnotedWrites.suspect(blueprint.template())
                 + "\n" + new LeastEpoch(blueprint).onActivation()
-                + (blueprint.move() == null ? "" : "\n" + MoveCode.onActivation(names))
+                + (blueprint.move() == null
+                        ? ""
+                        : "\n" + MoveCode.onActivation(names) + "\n"
+                                + names.template().render("codegen/capture/gate#for_a_move"))
                 + "\n" + new Generator(blueprint).triggers()
                 + new TrustCode(names).bindGuards();
     }

@@ -44,7 +44,7 @@ BEGIN
   IF NOT ${state}.is_at_home('none') THEN
     PERFORM ${code}.make_home(coalesce(_left, ''));
   END IF;
-  PERFORM ${code}.turn_gate();
+  PERFORM ${code}.turn_gate(true);
 END $switchback$;
 
 -- The functions that applications' sessions call have a schema that lasts, and that any role may use. gate.sql has the port's.

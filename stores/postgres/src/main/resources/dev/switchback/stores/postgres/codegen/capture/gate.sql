@@ -3,6 +3,9 @@
 -- The gate is an empty view that each of the port's transactions locks first. Unlike a call, LOCK takes no snapshot.
 -- Whatever changes the answer of enter renames the gate's schema, so a later LOCK fails, and the port asks again.
 -- That only spares errors: the triggers still check the fence. There is one gate, unless a dump was restored over it.
+--
+-- A schema's rename has every session of the database plan everything anew. So in a move, which turns the gate at each
+-- step, the port also names the latch, a constraint that checks nothing, and only that is renamed.
 
 -- name: schemas
 SELECT quote_ident(nspname) AS gate FROM pg_namespace
@@ -17,6 +20,14 @@ DO $switchback$ BEGIN
     EXECUTE format('CREATE SCHEMA %s; CREATE VIEW %1$s.gate AS SELECT;'
                    'GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT INSERT ON %1$s.gate TO PUBLIC', ${code}.new_gate_name());
   END IF;
+  IF to_regtype(${sqlName} || '.latch') IS NULL THEN
+    CREATE DOMAIN ${sql}.latch AS boolean CONSTRAINT latch CHECK (true);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.latch() RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = 0 AND contypid = to_regtype(${sqlName} || '.latch'));
 END $switchback$;
 
 -- Waits for the port's transactions, and not for a dump, which holds every view in ACCESS SHARE mode.
@@ -32,11 +43,15 @@ EXCEPTION WHEN invalid_schema_name THEN
 END $switchback$;
 
 -- A rename waits for none of the gate's holders. An event trigger that forbids it must not stop the way back.
-CREATE FUNCTION ${code}.turn_gate() RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.turn_gate(_whole boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _gate text;
 BEGIN
   PERFORM pg_advisory_xact_lock(${gateLock});
+  IF NOT _whole THEN
+    EXECUTE format('ALTER DOMAIN %s.latch RENAME CONSTRAINT %s TO %I', ${sqlName}, ${code}.latch(), gen_random_uuid());
+    RETURN;
+  END IF;
   FOR _gate IN ${gates} LOOP
     EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, ${code}.new_gate_name());
   END LOOP;
@@ -124,6 +139,8 @@ CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN f
 -- name: in_a_move
 CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
 DECLARE
+  -- Read first, as the gate is.
+  _latch text := ${code}.latch();
   _gaps bigint := 0;
   _pass_digest text;
 BEGIN
@@ -136,7 +153,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
-                              'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
+                              'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.valid_fences GROUP BY link) l);
 END $switchback$;
@@ -152,6 +169,10 @@ BEGIN
     WHERE xid <> _own)
       OR NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND ${state}.is_at_home(token));
 END $switchback$;
+
+-- name: for_a_move
+-- A session that entered before the move names no latch.
+SELECT ${code}.turn_gate(true);
 
 -- name: lock_for_drop
 DECLARE
