@@ -3,7 +3,6 @@ package dev.switchback.stores.postgres.jdbc;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
@@ -13,7 +12,7 @@ import java.util.function.Supplier;
  * than the step. This only saves time: the server's locks keep the order, so either side goes on if it waits too long.
  */
 public final class CodeSwapGate {
-    private final ReadWriteLock turns = new ReentrantReadWriteLock();
+    private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock();
     private final Duration callsEndWithin;
     private final Duration stepEndsWithin;
 
@@ -24,6 +23,11 @@ public final class CodeSwapGate {
     public CodeSwapGate(Duration callsEndWithin, Duration stepEndsWithin) {
         this.callsEndWithin = callsEndWithin;
         this.stepEndsWithin = stepEndsWithin;
+    }
+
+    /** Whether a call would now wait for a step. */
+    public boolean isShut() {
+        return turns.isWriteLocked() || turns.hasQueuedThreads();
     }
 
     public <T> T call(Supplier<T> routed) {

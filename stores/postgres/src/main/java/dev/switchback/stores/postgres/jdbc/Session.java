@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -25,6 +26,9 @@ public final class Session implements AutoCloseable {
     /** Behind a pooler these run under the role's defaults. */
     private static final Pattern NEVER_IN_A_TRANSACTION =
             Pattern.compile("\\s*(VACUUM|(CREATE|CREATE UNIQUE|DROP) INDEX CONCURRENTLY)\\b");
+
+    /** A query of more characters takes milliseconds to plan, so the server keeps it from its first run. */
+    private static final int DEAR_TO_PLAN = 1_000;
 
     private final Connection connection;
     private final SessionSettings settings;
@@ -200,6 +204,10 @@ public final class Session implements AutoCloseable {
     private <T> T query(String sql, @Nullable Object[] parameters, Reading<T> reading) {
         return run(sql, text -> {
             try (PreparedStatement statement = connection.prepareStatement(text)) {
+                PGStatement driver = statement.unwrap(PGStatement.class);
+                if (text.length() > DEAR_TO_PLAN && driver.getPrepareThreshold() > 0) {
+                    driver.setPrepareThreshold(1);
+                }
                 for (int i = 0; i < parameters.length; i++) {
                     statement.setObject(i + 1, parameters[i]);
                 }

@@ -171,7 +171,9 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers write(List<Operation> writes, Duration rowWait) {
-        if (writes.size() == 1 && lone.areInstalled()) {
+        // Those that queue behind a step come as groups, and would wait while the session planned one form and then the
+        // other.
+        if (writes.size() == 1 && lone.areInstalled() && !codeSwapGate.isShut()) {
             Optional<LoneCalls.Answer> answer = writing(
                     writes,
                     false,

@@ -18,10 +18,9 @@ import java.util.stream.Stream;
  * template can forget it. A call that the guard turns away is made again by {@code Session}, with the tables locked first.
  */
 public record Rewrites(Blueprint blueprint) {
-    private static final Pattern FUNCTION = Pattern.compile(
-            "^(CREATE (?:OR REPLACE )?FUNCTION [^;$]*?)\\$switchback\\$(.*?)\\$switchback\\$",
-            Pattern.MULTILINE | Pattern.DOTALL);
-    private static final Pattern STABLE = Pattern.compile("\\bSTABLE\\b");
+    private static final String QUOTE = "$switchback$";
+    private static final Pattern STABLE_HEADER =
+            Pattern.compile("CREATE (?:OR REPLACE )?FUNCTION [^;$]*?\\bSTABLE\\b[^;$]*+");
     private static final Pattern FIRST_STATEMENT = Pattern.compile("^BEGIN\\b", Pattern.MULTILINE);
     private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("--.*|'[^']*'|(\"[^\"]*\")");
 
@@ -43,11 +42,22 @@ public record Rewrites(Blueprint blueprint) {
                         Stream.of(blueprint.old()),
                         Stream.ofNullable(blueprint.migration()).map(Blueprint.Migration::next))
                 .collect(Collectors.toMap(mapping -> mapping, blueprint.pins()::records));
-        return FUNCTION.matcher(script)
-                .replaceAll(function -> Matcher.quoteReplacement(
-                        STABLE.matcher(function.group(1)).find()
-                                ? guarded(function.group(), readBy(function.group(2), queries))
-                                : function.group()));
+        // Java has yet to compile this when a step runs it, and a pattern would then take long over so much text.
+        StringBuilder all = new StringBuilder();
+        int taken = 0;
+        for (int opens = script.indexOf(QUOTE); opens >= 0; opens = script.indexOf(QUOTE, taken)) {
+            int closes = script.indexOf(QUOTE, opens + QUOTE.length());
+            String before = script.substring(taken, opens);
+            String header = before.substring(before.lastIndexOf("\nCREATE ") + 1);
+            String body = script.substring(opens, closes);
+            boolean stable =
+                    header.contains("STABLE") && STABLE_HEADER.matcher(header).matches();
+            all.append(before)
+                    .append(stable ? guarded(body, readBy(body, queries)) : body)
+                    .append(QUOTE);
+            taken = closes + QUOTE.length();
+        }
+        return all.append(script, taken, script.length()).toString();
     }
 
     private String guarded(String function, List<MappedTable> read) {

@@ -46,8 +46,9 @@ SELECT 4, format('COMMENT ON TRIGGER switchback_row ON %s IS %L', root, present)
 -- name: void_indexes
 -- The verdict of a search index has no fingerprint.
 DO $switchback$ BEGIN
-  IF to_regnamespace(${feedName}) IS NOT NULL AND EXISTS (SELECT FROM (${rolls}) roll WHERE noted <> present) THEN
-    UPDATE ${feed}.layouts SET void_round = round WHERE void_round < round;
+  IF to_regnamespace(${feedName}) IS NOT NULL THEN
+    UPDATE ${feed}.layouts SET void_round = round
+    WHERE void_round < round AND EXISTS (SELECT FROM (${rolls}) roll WHERE noted <> present);
   END IF;
 END $switchback$;
 

@@ -139,7 +139,7 @@ BEGIN
   IF ${code}.facts_are_known() THEN
     RETURN QUERY SELECT * FROM ${code}.known;
   ELSE
-    RETURN QUERY SELECT * FROM unnest((${code}.read_facts()).facts)
+    RETURN QUERY SELECT f.* FROM ${code}.read_facts() read, unnest(read.facts) f
       UNION ALL SELECT holder, kind, name, NULL, NULL, NULL, mark, 'record', NULL, NULL FROM ${code}.circumstances;
   END IF;
 END $switchback$;
@@ -246,7 +246,8 @@ END $switchback$;
 
 -- name: seal
 -- Before the step locks anything, so that writers do not wait for it. What changes after this is noticed.
-INSERT INTO ${code}.agreed SELECT * FROM unnest((${code}.read_facts()).facts)
+-- As an argument of unnest, the planner would call the function once more, to count the rows.
+INSERT INTO ${code}.agreed SELECT f.* FROM ${code}.read_facts() read, unnest(read.facts) f
 WHERE definition IS NOT NULL AND NOT (kind IN (${ofAColumn}) AND holder = ANY (${tables}) AND holder || ' ' || name <> ALL (${columns}));
 
 -- name: digest
