@@ -7,7 +7,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.MoveSchema;
-import dev.switchback.stores.postgres.move.Builder;
+import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.sql.Names;
 import java.net.URI;
 import java.sql.SQLException;

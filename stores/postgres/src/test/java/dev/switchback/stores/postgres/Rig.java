@@ -33,6 +33,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -219,6 +220,7 @@ final class Rig implements AutoCloseable {
         while (values.carrySome()) {
             // A chunk at a time.
         }
+        new CarriedRules(datasetShard()).add(amendment, PATIENT);
         return readmitIfOwed();
     }
 

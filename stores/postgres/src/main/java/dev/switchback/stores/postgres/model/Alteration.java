@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns that have been added since the migration began
  * @param rules that the old tables have gained, and that the operator or {@code carried} has taken care of
- * @param carried those of them that a move's new store is given
+ * @param carried those of them that a move's new store is given; within one store, the rules that the waiting tables are
  * @param record in a move, takes the place of {@link MoveSchema#record}
  * @param fields and this of {@link MoveSchema#fields}
  * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name

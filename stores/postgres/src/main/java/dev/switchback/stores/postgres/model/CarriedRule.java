@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a move's new store gets a rule that an old table has gained, with no scan under a lock that stops writers.
+ * How a move's new store, or a waiting table, gets a rule that the other layout has gained, with no scan under a lock that stops writers.
  *
  * @param index built first
  * @param steps each a transaction of its own. They can be begun again from the top.

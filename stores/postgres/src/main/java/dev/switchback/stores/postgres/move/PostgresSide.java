@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
-import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
@@ -26,10 +25,10 @@ import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
-import dev.switchback.stores.postgres.model.CarriedRule;
-import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.shard.Builder;
+import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -270,41 +269,7 @@ public record PostgresSide(
 
     @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
-        Amendment amendment = asOrdered(orders).amendment();
-        CodeVersion owing = new CodeVersion(CodeVersion.FORMAT, CodeVersion.numberOf(amendment), true, false);
-        if (Alteration.of(amendment).carried().isEmpty()) {
-            return;
-        }
-        Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
-            if (!CodeVersion.read(session, datasetShard.names()).equals(owing)) {
-                return "";
-            }
-            Alteration.of(amendment).carried().stream()
-                    .filter(rule -> !rule.isIn(session))
-                    .forEach(rule -> add(session, rule, attempt));
-            Facts.agree(
-                    session,
-                    datasetShard.names(),
-                    Alteration.of(amendment).carried().stream()
-                            .map(each -> each.rule().key())
-                            .toList());
-            return owing.settle(datasetShard.names());
-        });
-    }
-
-    private void add(Session session, CarriedRule rule, LockAttempt attempt) {
-        Optional.ofNullable(rule.index()).ifPresent(index -> Builder.build(session, index));
-        List<String> table = List.of(rule.rule().relation());
-        for (CarriedRule.Step step : rule.steps()) {
-            datasetShard.step(
-                    table,
-                    DatasetShard.LockMode.EVERYONE,
-                    own -> own.begin("")
-                            .commit((step.scans()
-                                            ? ""
-                                            : datasetShard.lock(table, DatasetShard.LockMode.EVERYONE, attempt))
-                                    + step.sql()));
-        }
+        new CarriedRules(datasetShard).add(asOrdered(orders).amendment(), attempt);
     }
 
     /** An amendment changes a move's orders while its sides stay open. */

@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 
 /** Gives a group's tables the indexes that their {@link RowKey}s need, while they are being written. */

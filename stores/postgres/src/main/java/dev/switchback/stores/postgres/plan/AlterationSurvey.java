@@ -21,6 +21,7 @@ import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.move.BoundValues;
 import dev.switchback.stores.postgres.shard.Redefiner;
 import dev.switchback.stores.postgres.sql.Names;
@@ -156,6 +157,9 @@ final class AlterationSurvey {
                     .filter(rule -> shards.stream()
                             .allMatch(shard -> shard.gainedRules().contains(rule)))
                     .forEach(redefined::keep);
+            for (Replacement pair : expansion == null ? List.<Replacement>of() : expansion.replacements()) {
+                carryToWaitingTable(pair, shards, earlier);
+            }
         }
         redefinitions = redefined.all();
         rules.removeIf(redefined::drops);
@@ -172,6 +176,33 @@ final class AlterationSurvey {
             inspector.onEveryShard(request.store(), (session, _) -> tryRedefinitions(session, true));
             if (move != null) {
                 inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
+            }
+        }
+    }
+
+    /** The earlier amendments' rules stay in, for a shard that has yet to be given them. */
+    private void carryToWaitingTable(Replacement pair, List<OnShard> shards, Alteration earlier) {
+        List<Rule> gained = shards.stream()
+                .flatMap(shard -> shard.gainedRules().stream())
+                .filter(rule -> rule.holder().equals(pair.table()))
+                .map(rule -> new Rule(pair.staged(), rule.kind(), rule.name()))
+                .toList();
+        Stream<Rule> known = earlier.carried().stream()
+                .map(CarriedRule::rule)
+                .filter(rule -> rule.relation().equals(pair.staged()));
+        for (Rule rule : Stream.concat(known, gained.stream()).distinct().toList()) {
+            Set<List<CarriedRule>> ways = Set.copyOf(inspector.onEveryShard(
+                    request.store(),
+                    (session, _) -> new WaitingRules(session.begin(""), pair, List.copyOf(columns))
+                            .carrying(rule.kind(), rule.name())));
+            String label = new Rule(pair.table(), rule.kind(), rule.name()).label();
+            if (ways.size() > 1) {
+                refusals.add(
+                        "shards_differ",
+                        label + " is not the same on every shard",
+                        "add it to all of them, or to none");
+            } else if (carried.addAll(ways.iterator().next()) && gained.contains(rule)) {
+                changes.add(label + " goes to " + pair.staged());
             }
         }
     }

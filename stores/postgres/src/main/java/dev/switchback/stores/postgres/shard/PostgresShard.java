@@ -110,6 +110,7 @@ public record PostgresShard(
         for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN && values.carrySome(); chunk++) {
             // The shard looks outdated until all are carried, so it gets another turn.
         }
+        new CarriedRules(datasetShard).add(migration.amendment(), attempt);
         new OwedEpoch(datasetShard).askIfDue(attempt);
     }
 

@@ -126,7 +126,8 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                 blockers.add(Blocker.of(
                         CODE,
                         "the table that replaces " + replacement.table() + " lacks its " + part.label(),
-                        "give it to the new table, " + replacement.staged() + ", or drop it from the old one"));
+                        (replacement.parts().contains(part) ? "" : "run amend; or ") + "give it to the new table, "
+                                + replacement.staged() + ", or drop it from the old one"));
             } else if (!replacement.parts().contains(part) && !namesake.get().equals(part)) {
                 blockers.add(Blocker.of(
                         CODE,

@@ -1,4 +1,4 @@
-package dev.switchback.stores.postgres.move;
+package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -12,7 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Builds a dataset's indexes on a move's new shard, one agent at a time. */
+/** Builds a dataset's indexes on a shard, one agent at a time. */
 public final class Builder {
     /** Well within the time for which {@link Session#begin} lets a transaction be idle. Each index may wait this long. */
     private static final Duration HEARTBEAT = Duration.ofMillis(200);
@@ -79,7 +79,7 @@ public final class Builder {
     }
 
     /**
-     * Concurrently, because every acknowledgement waits for this store. A build that was cut short leaves an invalid index, which
+     * Concurrently, because every write waits for this table. A build that was cut short leaves an invalid index, which
      * is dropped under another name, so that a late drop cannot hit the one that the next builder has made.
      */
     public static void build(Session session, MoveSchema.Index index) {

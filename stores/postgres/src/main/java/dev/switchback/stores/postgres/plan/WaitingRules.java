@@ -1,0 +1,108 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.ScratchTables;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.Rule;
+import dev.switchback.stores.postgres.model.CarriedRule;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Works out how a waiting table gets an index or a constraint that the table with its name has gained. */
+record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColumn> added) {
+    /** Empty if the rule has gone again, or does not suit the waiting table's types or partitions. The gates then decide. */
+    List<CarriedRule> carrying(String kind, String name) {
+        CarriedRule.Described gained = CarriedRule.Described.of(session, new Rule(pair.table(), kind, name))
+                .orElse(null);
+        if (gained == null) {
+            return List.of();
+        }
+        Table waiting = Table.require(session, pair.staged());
+        CarriedRule whole = CarriedRule.of(new Rule(waiting.name(), kind, name), on(waiting, name, gained))
+                .orElse(null);
+        if (whole == null || !suits(waiting, gained)) {
+            return List.of();
+        }
+        return whole.index() != null && waiting.partitioned() ? byPartitions(waiting, name, gained) : List.of(whole);
+    }
+
+    /** A partitioned table's index cannot be built concurrently, but it takes over those that its partitions have. */
+    private List<CarriedRule> byPartitions(Table waiting, String name, CarriedRule.Described index) {
+        if (!index.type().equals("i")
+                || (index.isUnique() && !index.columns().containsAll(waiting.partitionColumns()))) {
+            return List.of();
+        }
+        List<CarriedRule> all = new ArrayList<>();
+        for (Table leaf : Table.findAll(session, waiting.leaves())) {
+            String own = Table.spelled(
+                    new DraftNames(session).suffixed(name, "_" + digestOf(leaf.shortName() + " " + name)));
+            CarriedRule.of(new Rule(leaf.name(), "index", own), on(leaf, own, index))
+                    .ifPresent(all::add);
+        }
+        String takeOver = on(waiting, name, index).indexDefinition() + ";";
+        all.add(new CarriedRule(
+                new Rule(waiting.name(), "index", name), null, List.of(new CarriedRule.Step(takeOver, false))));
+        return all;
+    }
+
+    private static String digestOf(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8))
+                .toString()
+                .substring(0, 8);
+    }
+
+    /** Tries it on an empty copy that has the added columns. */
+    private boolean suits(Table waiting, CarriedRule.Described rule) {
+        String schema = ScratchTables.freshSchema();
+        String copy = ScratchTables.nameOf(waiting, schema);
+        session.execute(
+                "SAVEPOINT trial; CREATE SCHEMA %s; CREATE TABLE %s (LIKE %s)".formatted(schema, copy, waiting.name()));
+        session.execute(Sql.lines(
+                added.stream()
+                        .filter(each -> each.table().equals(waiting.name()))
+                        .toList(),
+                each -> new Alteration.AddedColumn(true, copy, each.column()).statement()));
+        try {
+            String index = on(Table.require(session, copy), schema, rule).indexDefinition();
+            if (index != null || rule.definition() != null) {
+                session.execute(index != null ? index : "ALTER TABLE " + copy + " ADD " + rule.definition());
+            }
+            return true;
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED) {
+                return false;
+            }
+            throw e;
+        } finally {
+            session.execute("ROLLBACK TO trial");
+        }
+    }
+
+    /** The rule as it would be described on this table, under this name. */
+    private static CarriedRule.Described on(Table table, String name, CarriedRule.Described rule) {
+        String index = rule.indexDefinition();
+        return index == null
+                ? rule
+                : new CarriedRule.Described(
+                        rule.type(),
+                        rule.plain(),
+                        rule.definition(),
+                        Sql.identifier(table.schema()) + "." + Sql.identifier(name),
+                        "CREATE %sINDEX %s ON %s%s"
+                                .formatted(
+                                        rule.isUnique() ? "UNIQUE " : "",
+                                        Sql.identifier(name),
+                                        table.name(),
+                                        index.substring(
+                                                SqlText.keywordsOnly(index).indexOf(" USING "))),
+                        rule.isUnique(),
+                        rule.columns());
+    }
+}
