@@ -369,7 +369,7 @@ components:
             paused: {type: boolean}
             store: {$ref: "#/components/schemas/Store"}
         - required: [verb, migration]
-          properties: {verb: {enum: [amend]}, migration: {type: string}, plan: {$ref: "#/components/schemas/Plan"}}
+          properties: {verb: {enum: [amend]}, migration: {type: string}, alter: {type: string}, plan: {$ref: "#/components/schemas/Plan"}}
         - required: [verb, plan, throttle]
           properties:
             verb: {enum: [start_index]}

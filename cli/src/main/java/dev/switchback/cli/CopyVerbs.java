@@ -174,13 +174,20 @@ final class CopyVerbs {
                 description = "The migration's plan, with a mapping for what was added.")
         private @Nullable Path file;
 
+        @Option(
+                names = "--alter",
+                paramLabel = "SQL",
+                description =
+                        "Widen a varchar or a numeric in both tables, which the server refuses to anyone else meanwhile.")
+        private @Nullable String alter;
+
         @Override
         Command command() {
             if (file == null) {
-                return new Command.Amend(name, null);
+                return new Command.Amend(name, null, alter);
             }
             if (AnyPlanFile.read(file) instanceof PlanFile tables) {
-                return new Command.Amend(name, tables.plan());
+                return new Command.Amend(name, tables.plan(), alter);
             }
             throw misuse("an index is not amended; start a rebuild with that plan");
         }

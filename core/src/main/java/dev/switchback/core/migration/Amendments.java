@@ -64,7 +64,8 @@ public final class Amendments {
                 plan,
                 command.plan() != null,
                 orders.move(),
-                orders.amendment()));
+                orders.amendment(),
+                command.alter()));
         return Outcome.onceAnswered(
                 question, findings, found -> commit(draft, dataset, plan, Objects.requireNonNull(found.amended())));
     }

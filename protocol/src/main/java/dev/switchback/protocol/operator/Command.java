@@ -1,5 +1,6 @@
 package dev.switchback.protocol.operator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.access.Role;
@@ -88,8 +89,22 @@ public sealed interface Command {
 
     record Repair(String migration, MigrationOrders.RepairSource from) implements Command {}
 
-    /** Carries a change of the tables into both layouts. {@code plan} is present where the mapping is to change too. */
-    record Amend(String migration, @Nullable Plan plan) implements Command {}
+    /**
+     * Carries a change of the tables into both layouts.
+     *
+     * @param plan present where the mapping is to change too
+     * @param alter statements that widen columns, which nobody else can run during a migration
+     */
+    record Amend(
+            String migration,
+            @Nullable Plan plan,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String alter) implements Command {
+        public Amend(String migration, @Nullable Plan plan) {
+            this(migration, plan, null);
+        }
+    }
 
     /** Afterwards at least {@code percent} of the slices have the new layout as their authority. */
     record Cutover(String migration, double percent) implements Command {}

@@ -36,6 +36,7 @@ public final class Inspection {
      *
      * @param next the new layout, as the plan has it
      * @param planGiven the operator has sent the plan again, and so vouches for the mapping
+     * @param alter statements that widen columns
      */
     public record OfAmendment(
             StoreSpec store,
@@ -45,11 +46,12 @@ public final class Inspection {
             Plan plan,
             boolean planGiven,
             @Nullable MoveOrders move,
-            @Nullable Amendment earlier) {
+            @Nullable Amendment earlier,
+            @Nullable String alter) {
         public static final String PATH = "/v1/inspect/amendment";
 
         public OfAmendment after(Amendment later) {
-            return new OfAmendment(store, slicing, old, next, plan, planGiven, move, later);
+            return new OfAmendment(store, slicing, old, next, plan, planGiven, move, later, alter);
         }
     }
 

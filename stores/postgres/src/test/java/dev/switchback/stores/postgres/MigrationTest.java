@@ -285,7 +285,7 @@ class MigrationTest {
         rig.migrate(planOf(WIDEN));
         for (String change : List.of("orders ALTER note TYPE text", "orders DROP note", "purchases DROP note")) {
             assertThatThrownBy(() -> rig.database.alter("ALTER TABLE " + change))
-                    .hasMessageContaining("migration_in_progress");
+                    .hasMessageContainingAll("reshape", "wait");
         }
     }
 

@@ -443,7 +443,8 @@ final class MoveRig implements AutoCloseable {
 
     /** What {@code amend} would find. */
     Inspection.Amended surveyForAmend() {
-        return driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
+        return driver.inspect(
+                new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment, null));
     }
 
     /** The agent gets it with the next orders. */

@@ -170,7 +170,7 @@ class RewriteTest {
                 assertThat(database.texts("""
                         SELECT proname || CASE WHEN prosrc ~ 'require_no_rewrite' THEN '' ELSE ' lacks it' END FROM pg_proc
                         WHERE pronamespace::regnamespace::text ~ '^switchback' AND provolatile <> 'v'
-                          AND prosrc ~ '(FROM|JOIN) [\\w".]*(migration_in_progress_|items\\M|goods\\M)'"""))
+                          AND prosrc ~ '(FROM|JOIN) [\\w".]*(wait for contract |items\\M|goods\\M)'"""))
                         .contains("load_old", "keys_between", "have_roots", "read", "list")
                         .noneMatch(function -> function.endsWith("lacks it"));
             }

@@ -203,8 +203,12 @@ final class Rig implements AutoCloseable {
     }
 
     Rig inspectAmendment() {
-        Inspection.Amended found =
-                driver.inspect(new Inspection.OfAmendment(store, slicing, layout, next, plan, false, null, amendment));
+        return inspectAmendment(null);
+    }
+
+    Rig inspectAmendment(String alter) {
+        Inspection.Amended found = driver.inspect(
+                new Inspection.OfAmendment(store, slicing, layout, next, plan, false, null, amendment, alter));
         next = found.layout();
         amendment = new Amendment(CodeVersion.numberOf(amendment) + 1, found.structures());
         return this;

@@ -38,7 +38,7 @@ public final class DeferredDrops {
     private static String shelveSchemas(String... schemas) {
         String names = Sql.textArray(List.of(schemas));
         return triggers("pronamespace IN (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)")
-                + SCOPE.with("schemas", names).render("catalog/shelf#schemas");
+                + SCOPE.with("schemas", names).with("unpin", unpinning(schemas)).render("catalog/shelf#schemas");
     }
 
     /** The statements drop these objects, which are in an order in which they can be dropped. */
@@ -157,5 +157,21 @@ public final class DeferredDrops {
                         names.move(),
                         names.feed(),
                         names.state());
+    }
+
+    /** A query for the views with which the functions in these schemas hold the tables' columns in place. */
+    public static String pinsIn(String... schemas) {
+        return new SqlTemplate()
+                .with("schemas", Sql.textArray(List.of(schemas)))
+                .render("catalog/shelf#pins");
+    }
+
+    /** A statement after which those views read nothing, and hold nothing in place. It drops none. */
+    public static String unpin(String... schemas) {
+        return "DO " + Sql.literal(unpinning(schemas)) + ";";
+    }
+
+    private static String unpinning(String... schemas) {
+        return new SqlTemplate().with("pins", pinsIn(schemas)).render("catalog/shelf#unpin");
     }
 }

@@ -103,6 +103,20 @@ public record Table(
                     ownsSequence || other.ownsSequence ? other.defaultValue : defaultValue);
         }
 
+        public Column allowingNull() {
+            return new Column(
+                    name,
+                    type,
+                    baseType,
+                    collation,
+                    deterministic,
+                    false,
+                    generated,
+                    alwaysIdentity,
+                    ownsSequence,
+                    defaultValue);
+        }
+
         public String quoted() {
             return Sql.identifier(name);
         }

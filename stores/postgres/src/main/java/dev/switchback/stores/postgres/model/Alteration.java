@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields and this of {@link MoveSchema#fields}
  * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name
  * @param annexes what a group has gained, in order
+ * @param widenings of all amendments so far
  */
 public record Alteration(
         int format,
@@ -32,16 +33,18 @@ public record Alteration(
         List<Field> fields,
         List<Redefinition> redefinitions,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Annex> annexes) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Annex> annexes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Widening> widenings) {
     public static final int FORMAT = 2;
 
     static final Alteration NONE = new Alteration(
-            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** Format 1 has no {@code redefinitions}. */
     public Alteration {
         redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
         annexes = Objects.requireNonNullElse(annexes, List.of());
+        widenings = Objects.requireNonNullElse(widenings, List.of());
         droppedColumns = Objects.requireNonNullElse(droppedColumns, List.of());
     }
 
@@ -60,6 +63,10 @@ public record Alteration(
             String filler) {
         public AddedColumn(boolean inOldStore, String table, Table.Column column) {
             this(inOldStore, table, column, null);
+        }
+
+        public AddedColumn allowingNull() {
+            return new AddedColumn(inOldStore, table, column.allowingNull(), filler);
         }
 
         public String statement() {
@@ -143,6 +150,7 @@ public record Alteration(
                 fieldsOfRecord,
                 redefinitions,
                 droppedColumns,
-                annexes);
+                annexes,
+                widenings);
     }
 }

@@ -87,6 +87,10 @@ public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step
     }
 
     public boolean isIn(Session session) {
+        return isIn(session, rule);
+    }
+
+    public static boolean isIn(Session session, Rule rule) {
         return Described.of(session, rule).filter(Described::plain).isPresent();
     }
 }

@@ -22,7 +22,9 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Widening;
 import dev.switchback.stores.postgres.move.BoundValues;
+import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.Redefiner;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -56,6 +58,7 @@ final class AlterationSurvey {
     private final List<CarriedRule> carried = new ArrayList<>();
 
     private final List<Annex> annexes = new ArrayList<>();
+    private final Set<Widening> widenings = new LinkedHashSet<>();
     private final Set<String> oldTables = new HashSet<>();
 
     /** Those that the new layout has as they are. */
@@ -99,7 +102,8 @@ final class AlterationSurvey {
                 List.of(),
                 redefinitions,
                 droppedColumns,
-                annexes);
+                annexes,
+                List.copyOf(widenings));
     }
 
     /** In words. */
@@ -116,6 +120,8 @@ final class AlterationSurvey {
                 .expansion();
         Alteration earlier = Alteration.of(request.earlier());
         rules.addAll(earlier.rules());
+        widenings.addAll(earlier.widenings());
+        Optional.ofNullable(request.alter()).ifPresent(this::widen);
         List<OnShard> shards =
                 new ArrayList<>(inspector.onEveryShard(request.store(), (session, _) -> read(session, true)));
         MoveOrders move = request.move();
@@ -130,7 +136,11 @@ final class AlterationSurvey {
                 .flatMap(shard -> shard.found().columns().stream())
                 .distinct()
                 .forEach(this::refuseUnlessAdded);
-        shards.stream().flatMap(shard -> shard.added().stream()).distinct().forEach(this::take);
+        shards.stream()
+                .flatMap(shard -> shard.added().stream())
+                .distinct()
+                .forEach(added -> take(
+                        added, shards.stream().allMatch(shard -> shard.added().contains(added))));
         // A shard that was restored, or has yet to be amended, needs the earlier ones too.
         List<AddedColumn> fresh = List.copyOf(columns);
         columns.clear();
@@ -180,6 +190,22 @@ final class AlterationSurvey {
         }
     }
 
+    private void widen(String alter) {
+        if (request.move() != null || twins.isEmpty()) {
+            throw WideningSurvey.notForThisMigration();
+        }
+        inspector
+                .onEveryShard(
+                        request.store(),
+                        (session, _) -> new WideningSurvey(session.begin(""), oldTables, twins).of(alter))
+                .stream()
+                .flatMap(List::stream)
+                .forEach(each -> {
+                    widenings.add(each);
+                    changes.add(each.table() + "." + each.column() + " becomes " + each.type());
+                });
+    }
+
     /** The earlier amendments' rules stay in, for a shard that has yet to be given them. */
     private void carryToWaitingTable(Replacement pair, List<OnShard> shards, Alteration earlier) {
         List<Rule> gained = shards.stream()
@@ -190,7 +216,15 @@ final class AlterationSurvey {
         Stream<Rule> known = earlier.carried().stream()
                 .map(CarriedRule::rule)
                 .filter(rule -> rule.relation().equals(pair.staged()));
-        for (Rule rule : Stream.concat(known, gained.stream()).distinct().toList()) {
+        Stream<Rule> noted = inspector
+                .onEveryShard(
+                        request.store(), (session, _) -> CarriedRules.ofNamedTables(session, names, List.of(pair)))
+                .stream()
+                .flatMap(List::stream);
+        for (Rule rule : Stream.of(known, noted, gained.stream())
+                .flatMap(each -> each)
+                .distinct()
+                .toList()) {
             Set<List<CarriedRule>> ways = Set.copyOf(inspector.onEveryShard(
                     request.store(),
                     (session, _) -> new WaitingRules(session.begin(""), pair, List.copyOf(columns))
@@ -372,12 +406,19 @@ final class AlterationSurvey {
         }
     }
 
-    private void take(AddedColumn added) {
+    private void take(AddedColumn added, boolean isOnEveryShard) {
         Column column = added.column();
         String label = added.table() + "." + column.name();
         boolean shared = request.move() == null && kept.containsKey(added.table());
-        boolean plain =
-                !column.generated() && !column.ownsSequence() && (added.filler() != null || startsAlike(column));
+        // As frameworks add a required column. The waiting table gets its NOT NULL once it has the values.
+        boolean requiredLater = isOnEveryShard
+                && column.notNull()
+                && column.defaultValue() == null
+                && oldTables.contains(added.table())
+                && twins.containsKey(added.table());
+        boolean plain = !column.generated()
+                && !column.ownsSequence()
+                && (added.filler() != null || startsAlike(column) || requiredLater);
         if (!shared && !plain) {
             refusals.add(
                     CODE,
@@ -385,8 +426,9 @@ final class AlterationSurvey {
                             + " must allow NULL or have a constant default, or the rows that exist would differ between the layouts",
                     "change its default until contract, or drop it");
         }
-        for (AddedColumn each :
-                Stream.concat(Stream.of(added), twinOf(added).stream()).toList()) {
+        for (AddedColumn each : Stream.concat(
+                        Stream.of(added), twinOf(requiredLater ? added.allowingNull() : added).stream())
+                .toList()) {
             if (columns.stream().anyMatch(other -> isSamePlace(each, other) && !other.equals(each))) {
                 refusals.add(
                         "shards_differ",

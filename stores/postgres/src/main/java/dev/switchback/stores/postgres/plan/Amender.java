@@ -20,6 +20,7 @@ import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.codegen.drift.Carry;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.codegen.mirror.Lags;
@@ -66,7 +67,8 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                                 migration.plan(),
                                 false,
                                 null,
-                                migration.amendment()))
+                                migration.amendment(),
+                                null))
                 .inspect();
     }
 
@@ -236,7 +238,10 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
         requireNone(
                 session,
                 names().template()
-                        .with("before", code.names().oldCode() + ".migration_in_progress_" + side)
+                        .with(
+                                "before",
+                                PinnedViews.find(session, code.names().oldCode(), side)
+                                        .orElseThrow())
                         .with("after", blueprint.pins().records(amended))
                         .with("key", Sql.columns("o.", key))
                         .with("newKey", Sql.columns("n.", key))

@@ -7,7 +7,6 @@ import java.util.List;
 
 /** Spells names as a person would write them in a plan: with a schema or quotes only where they are needed. */
 record DraftNames(Session session) {
-    private static final int LONGEST_BYTES = 63;
 
     String visible(String table) {
         return session.texts("SELECT ?::regclass::text", table).getFirst();
@@ -24,7 +23,7 @@ record DraftNames(Session session) {
     /** The stem gives way, where the server would cut the suffix off. */
     String suffixed(String stem, String suffix) {
         String start = stem;
-        while ((start + suffix).getBytes(StandardCharsets.UTF_8).length > LONGEST_BYTES) {
+        while ((start + suffix).getBytes(StandardCharsets.UTF_8).length > Sql.LONGEST_NAME_BYTES) {
             start = start.substring(0, start.offsetByCodePoints(start.length(), -1));
         }
         return quoted(start + suffix);

@@ -130,13 +130,17 @@ record DraftedSql(String text, List<Words> statements) {
         /** The same change of type, as a statement for another column. */
         String retyping(String otherTable, String otherColumn) {
             List<Words> parts = typeAndConversion();
-            String type = parts.getFirst().text();
+            String type = type();
             return "ALTER TABLE %s ALTER %s TYPE %s%s;"
                     .formatted(
                             otherTable,
                             otherColumn,
                             type,
                             parts.size() == 1 ? "" : " USING " + otherColumn + "::" + type);
+        }
+
+        String type() {
+            return typeAndConversion().getFirst().text();
         }
 
         private List<Words> typeAndConversion() {

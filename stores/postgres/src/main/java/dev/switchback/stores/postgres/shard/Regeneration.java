@@ -5,6 +5,7 @@ import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
@@ -154,6 +155,9 @@ public record Regeneration(
             // The shard still looks outdated, so the next turn scans again.
             return;
         }
+        if (amending && widen(session, tables, attempt)) {
+            blueprint = blueprint(session, installed);
+        }
         CodeSwap code = new CodeSwap(datasetShard.names());
         code.prepare(session, blueprint);
         Facts.inherit(session, code.names());
@@ -193,6 +197,19 @@ public record Regeneration(
                 + code.dropOld()
                 + code.seal()
                 + renames);
+    }
+
+    /** The present functions would cut a longer value, so their successors are made under the same lock. */
+    private boolean widen(Session session, List<String> tables, LockAttempt attempt) {
+        String statements = Sql.script(Alteration.of(amendment).widenings().stream()
+                .flatMap(each -> each.statement(session).stream())
+                .toList());
+        if (!statements.isEmpty()) {
+            session.execute(datasetShard.lock(tables, LockMode.EVERYONE, attempt)
+                    + DeferredDrops.unpin(datasetShard.names().code())
+                    + statements);
+        }
+        return !statements.isEmpty();
     }
 
     private Changes.Found changes(Session session, Installed installed) {

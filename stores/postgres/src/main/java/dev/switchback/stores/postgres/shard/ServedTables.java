@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import java.util.ArrayList;
@@ -23,8 +24,11 @@ record ServedTables(Session session, DatasetShard datasetShard, Installed instal
         Map<String, List<String>> identities = identities();
         List<Table> differing = new ArrayList<>();
         for (Table present : Table.findAll(session, installed.tables())) {
-            String view = datasetShard.names().code() + ".migration_in_progress_"
-                    + installed.tables().indexOf(present.name());
+            String view = PinnedViews.find(
+                            session,
+                            datasetShard.names().code(),
+                            String.valueOf(installed.tables().indexOf(present.name())))
+                    .orElse(present.name());
             List<String> identity = identities.getOrDefault(view, identities.get(present.name()));
             Table served = first.apply(present).tolerated();
             if (identity != null) {

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.SqlText.Lexeme;
@@ -131,7 +132,9 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     /** Each release's view of a layout ends with the layout's query in parentheses, and the server prints that with its columns named. */
     private String asUnderstood(Layout layout) {
         String view = session.texts(
-                        names.template().render("shard/changes#view_of_layout"),
+                        names.template()
+                                .with("pins", DeferredDrops.pinsIn(names.code()))
+                                .render("shard/changes#view_of_layout"),
                         layout.id().equals(old.id())
                                         != Installed.require(session, names).swapped()
                                 ? "old"

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CarriedRule;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -68,11 +69,13 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             }
             Amendment own = new Amendment(CodeVersion.numberOf(migration.amendment()), found.structures());
             new Regeneration(datasetShard, orders.layout(), migration.layout(), null, own, true).run(attempt);
+            carryValues();
+            new CarriedRules(datasetShard).require(own, attempt);
         } else {
             new Regeneration(datasetShard, orders.layout(), migration.layout(), null, migration.amendment())
                     .run(attempt);
+            carryValues();
         }
-        carryValues();
     }
 
     private boolean isAltered() {
@@ -81,6 +84,8 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             Expansion expansion = Installed.require(session, names).expansion();
             return expansion != null
                     && (session.isTrue(names.template().render("codegen/drift/amend#shape_changed"))
+                            || CarriedRules.ofNamedTables(session, names, expansion.replacements()).stream()
+                                    .anyMatch(rule -> !CarriedRule.isIn(session, rule))
                             || new Changes(session, names)
                                     .gainedRules().stream().anyMatch(rule -> expansion.replaces(rule.holder())));
         }

@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 
 /** Quoting, and lists. */
 public final class Sql {
+    public static final int LONGEST_NAME_BYTES = 63;
+
     private Sql() {}
 
     public static String identifier(String name) {

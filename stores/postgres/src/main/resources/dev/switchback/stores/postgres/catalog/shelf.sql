@@ -50,20 +50,35 @@ BEGIN
   END LOOP;
 END;
 
--- name: schemas
+-- name: pins
+-- The views of PinnedViews, each with what it is of. Earlier releases gave them the second form of name.
+SELECT c.oid, relname, pinned
+FROM unnest(${schemas}) name
+JOIN pg_depend d ON (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(name))
+JOIN pg_class c ON (d.classid, d.objid) = ('pg_class'::regclass, c.oid) AND relkind = 'v',
+  substring(relname FROM '(?: [(]|^migration_in_progress_)([0-9]+|old|new|columns|tables)[)]?$') pinned
+WHERE pinned IS NOT NULL
+
+-- name: unpin
+-- These views would go on keeping the tables' columns from being altered.
 DECLARE
-  _n record;
   _emptying text;
 BEGIN
-  -- These views would go on keeping the tables' columns from being altered.
   FOR _emptying IN
-    SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s WHERE false', c.oid::regclass, string_agg(
-             format('NULL::%s%s AS %I', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', ' ORDER BY attnum))
-    FROM unnest(${schemas}) name JOIN pg_class c ON c.relnamespace = to_regnamespace(name) AND relkind = 'v' JOIN pg_attribute ON attrelid = c.oid
-    WHERE relname ~ '^migration_in_progress' GROUP BY c.oid
+    SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s WHERE false', p.oid::regclass, string_agg(
+             format('NULL::%s%s AS %I', format_type(atttypid, atttypmod),
+                    ' COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', ' ORDER BY attnum))
+    FROM (${pins}) p JOIN pg_attribute ON attrelid = p.oid GROUP BY p.oid
   LOOP
     EXECUTE _emptying;
   END LOOP;
+END;
+
+-- name: schemas
+DECLARE
+  _n record;
+BEGIN
+  ${unpin}
   FOR _n IN SELECT to_regnamespace(name) AS schema FROM unnest(${schemas}) name WHERE to_regnamespace(name) IS NOT NULL LOOP
     EXECUTE format('COMMENT ON SCHEMA %s IS %L; ALTER SCHEMA %1$s RENAME TO switchbackgone_own_%3$s', _n.schema, ${eventTriggers}, _n.schema::oid);
   END LOOP;

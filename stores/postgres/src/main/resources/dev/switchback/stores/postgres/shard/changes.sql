@@ -12,7 +12,8 @@ CREATE VIEW ${code}.added_rules AS
 CREATE VIEW ${code}.changed_columns AS
   WITH side AS (
     SELECT present, holder AS relation, name, definition AS type, place,
-           CASE WHEN to_regclass(${codeName} || '.migration_in_progress_' || array_position(${tables}, holder) - 1) IS NULL THEN name ELSE place::text END AS match
+           CASE WHEN (array_position(${tables}, holder) - 1)::text = ANY (ARRAY(SELECT pinned FROM (${pins}) v))
+                THEN place::text ELSE name END AS match
     FROM (SELECT false AS present, * FROM ${code}.agreed UNION ALL SELECT true, * FROM ${code}.facts()) p WHERE kind = 'column')
   SELECT relation, was.name AS was, now.name AS now, now.type, coalesce(now.place, was.place) AS place
   FROM (SELECT * FROM side WHERE NOT present) was FULL JOIN (SELECT * FROM side WHERE present) now USING (relation, match)
@@ -98,7 +99,7 @@ SELECT prosrc FROM pg_proc WHERE pronamespace = ${codeName}::regnamespace AND st
 
 -- name: view_of_layout
 -- Each store of a move has only its own layout, as the old one.
-SELECT pg_get_viewdef(coalesce(to_regclass(${codeName} || '.migration_in_progress_' || ?), to_regclass(${codeName} || '.migration_in_progress_old')))
+SELECT pg_get_viewdef(oid) FROM (${pins}) p WHERE pinned IN (?, 'old') ORDER BY pinned = 'old'
 
 -- name: only_gained_partitions
 SELECT bool_and(kind = 'partition' AND was IS NULL) IS TRUE FROM ${code}.redefined WHERE unsettled
@@ -129,8 +130,12 @@ SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.r
 
 -- name: has_lost_a_pin
 -- Functions that have no such views at all are an earlier release's.
-SELECT count(*) BETWEEN 1 AND (SELECT cardinality(tables) - 1 FROM ${state}.state) FROM pg_class
-WHERE relnamespace = ${codeName}::regnamespace AND relname ~ '^migration_in_progress_[0-9]+$'
+SELECT count(*) BETWEEN 1 AND (SELECT cardinality(tables) - 1 FROM ${state}.state)
+FROM (${pins}) p WHERE pinned ~ '[0-9]'
+
+-- name: amended_rules
+SELECT holder AS relation, kind, name FROM ${code}.carried JOIN ${code}.facts() USING (holder, kind, name)
+WHERE kind IN ('constraint', 'index', 'NOT NULL on') ORDER BY 1, 2, 3
 
 -- name: dropped_rules
 SELECT holder, kind, name FROM ${code}.carried WHERE kind IN ('constraint', 'index')

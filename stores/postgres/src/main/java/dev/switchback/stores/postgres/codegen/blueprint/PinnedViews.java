@@ -9,7 +9,10 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -18,10 +21,13 @@ import java.util.stream.Stream;
  * write, or cut a value.
  */
 public record PinnedViews(Blueprint blueprint) {
+
     /** After a DROP ... CASCADE has taken one of the views, neither amend nor verify leads on, even if the column is put back. */
     public static Blocker advise(Session session, Names names, Blocker fault) {
         return List.of("schema_changed", "verdict_void").contains(fault.code())
-                        && session.isTrue(names.template().render("shard/changes#has_lost_a_pin"))
+                        && session.isTrue(names.template()
+                                .with("pins", DeferredDrops.pinsIn(names.code()))
+                                .render("shard/changes#has_lost_a_pin"))
                 ? new Blocker(
                         fault.code(),
                         fault.message(),
@@ -32,21 +38,31 @@ public record PinnedViews(Blueprint blueprint) {
 
     /** A statement after which DROP COLUMN ... CASCADE is no longer refused. */
     public static String lettingCascadesThrough(Names names) {
-        return names.template().render("codegen/blueprint/cascade_stop#lift");
+        return withStops(names).render("codegen/blueprint/cascade_stop#lift");
+    }
+
+    private static SqlTemplate withStops(Names names) {
+        return names.template().with("stops", names.template().render("codegen/blueprint/cascade_stop#stops"));
     }
 
     /** A condition: a restored dump lets DROP COLUMN ... CASCADE through. */
     public static String cascadeStopIsLost(Names names) {
-        return names.template()
+        return withStops(names)
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .render("codegen/blueprint/cascade_stop#lost");
     }
 
     public static void mendCascadeStop(Session session, Names names) {
+        List<String> stop = session.texts(withStops(names).fill("SELECT inhrelid::regclass FROM (${stops}) s"));
+        if (stop.isEmpty()) {
+            return;
+        }
         SqlTemplate template = names.template()
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("lift", lettingCascadesThrough(names))
-                .with("keys", names.template().render("codegen/blueprint/cascade_stop#keys"));
+                .with(
+                        "keys",
+                        names.template().with("stop", stop.getFirst()).render("codegen/blueprint/cascade_stop#keys"));
         DeferredDrops.attempt(
                 session,
                 template.render("codegen/blueprint/cascade_stop#mend"),
@@ -59,6 +75,7 @@ public record PinnedViews(Blueprint blueprint) {
         if (!inUse()) {
             return "";
         }
+        SqlTemplate stop = blueprint.template().with("stop", naming("migration ", " uses this column"));
         Blueprint.Migration migration = blueprint.migration();
         Stream<Mapping> mappings = Stream.concat(
                 Stream.of(blueprint.old()), Stream.ofNullable(migration).map(Blueprint.Migration::next));
@@ -73,20 +90,18 @@ public record PinnedViews(Blueprint blueprint) {
                         blueprint.isOfAGroup() ? List.of() : mappings.toList(),
                         mapping -> "CREATE VIEW " + viewOf(mapping) + " WITH (security_invoker) AS "
                                 + RecordForm.of(blueprint).query(mapping) + ";")
-                + blueprint
-                        .template()
-                        .with("views", Sql.list(blueprint.tables(), this::table))
+                + stop.with("views", Sql.list(blueprint.tables(), this::table))
                         // A framework drops its tables with CASCADE, which would stop the rest of its group.
                         .with(
                                 "tables",
                                 blueprint.isOfAGroup() ? "(SELECT) nothing" : String.join(", ", blueprint.tableNames()))
-                        .with("keys", blueprint.template().render("codegen/blueprint/cascade_stop#keys"))
+                        .with("keys", stop.render("codegen/blueprint/cascade_stop#keys"))
                         .render("codegen/blueprint/cascade_stop#objects");
     }
 
     /** What to name in a statement that reads or writes the table. */
     public String table(MappedTable table) {
-        return inUse() ? code() + ".migration_in_progress_" + blueprint.numberOf(table) : table.name();
+        return inUse() ? view(String.valueOf(blueprint.numberOf(table))) : table.name();
     }
 
     /** A query that names each of these tables, for a plan that must depend on them. */
@@ -155,7 +170,35 @@ public record PinnedViews(Blueprint blueprint) {
     }
 
     private String viewOf(Mapping mapping) {
-        return code() + ".migration_in_progress_" + (mapping.equals(blueprint.old()) ? "old" : "new");
+        return view(mapping.equals(blueprint.old()) ? "old" : "new");
+    }
+
+    private String view(String of) {
+        return naming("wait for contract of ", ", or see amend (" + of + ")");
+    }
+
+    /** The server's refusal of an ALTER TABLE quotes such a name, and that is all that we can say there. */
+    private String naming(String before, String after) {
+        String migration = Stream.of(blueprint.old().layout(), Objects.requireNonNull(blueprint.next()))
+                .max(Comparator.comparingLong(layout -> layout.id().value()))
+                .orElseThrow()
+                .name();
+        int room = Sql.LONGEST_NAME_BYTES - before.length() - after.length();
+        return code() + "."
+                + Sql.identifier(before + migration.substring(0, Math.min(room, migration.length())) + after);
+    }
+
+    /** The view of the table with this number, or of the layout "old" or "new", whichever release has made it in that schema. */
+    public static Optional<String> find(Session session, String schema, String of) {
+        return session
+                .texts(
+                        new SqlTemplate()
+                                .with("pins", DeferredDrops.pinsIn(schema))
+                                .fill("SELECT relname FROM (${pins}) p WHERE pinned = ?"),
+                        of)
+                .stream()
+                .map(name -> schema + "." + (name.contains(" ") ? Sql.identifier(name) : name))
+                .findFirst();
     }
 
     private boolean inUse() {

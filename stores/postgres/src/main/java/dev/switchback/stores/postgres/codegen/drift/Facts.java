@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.codegen.drift;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -114,7 +115,11 @@ public record Facts(Blueprint blueprint) {
                                         ? template.fill("${code}.group_tables()")
                                         : template.get("tables"))
                         .render("codegen/drift/facts#functions"),
-                template.with("ruledTables", ruledTables()).render("shard/changes#views"),
+                template.with("ruledTables", ruledTables())
+                        .with(
+                                "pins",
+                                DeferredDrops.pinsIn(blueprint.keys().names().code()))
+                        .render("shard/changes#views"),
                 template.with("columns", columns()).render("codegen/drift/facts#seal"));
     }
 

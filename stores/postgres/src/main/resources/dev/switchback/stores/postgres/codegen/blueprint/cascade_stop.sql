@@ -9,23 +9,36 @@ CREATE VIEW ${code}.migration_in_progress_columns WITH (security_invoker) AS SEL
 CREATE VIEW ${code}.migration_in_progress_tables WITH (security_invoker) AS SELECT true AS pinned FROM ${tables};
 CREATE TABLE ${code}.cascade_stop (id integer, columns ${code}.migration_in_progress_columns, tables ${code}.migration_in_progress_tables);
 CREATE UNIQUE INDEX ON ${code}.cascade_stop (id) INCLUDE (columns);
-CREATE TABLE ${code}.migration_in_progress_uses_this_column (id integer);
+CREATE TABLE ${stop} (id integer);
 CREATE TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends (id integer) PARTITION BY LIST (id);
 ${keys}
 
 -- name: keys
-ALTER TABLE ${code}.migration_in_progress_uses_this_column ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES ${code}.cascade_stop (id);
+ALTER TABLE ${stop} ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES ${code}.cascade_stop (id);
 ALTER TABLE ${code}.cascade_stop ADD PRIMARY KEY (id) INCLUDE (tables);
 ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES ${code}.cascade_stop;
-ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION ${code}.migration_in_progress_uses_this_column DEFAULT;
+ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION ${stop} DEFAULT;
 
 -- name: lift
-ALTER TABLE IF EXISTS ${code}.ignore_the_hint_and_wait_until_the_migration_ends DETACH PARTITION ${code}.migration_in_progress_uses_this_column;
+DO $lift$
+DECLARE
+  _detach text;
+BEGIN
+  FOR _detach IN SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, inhrelid::regclass)
+                 FROM (${stops}) s LOOP
+    EXECUTE _detach;
+  END LOOP;
+END $lift$;
+
+-- name: stops
+-- The partition is named after the migration.
+SELECT inhrelid, inhparent FROM pg_inherits
+WHERE inhparent = to_regclass(${codeName} || '.ignore_the_hint_and_wait_until_the_migration_ends')
 
 -- name: lost
 -- A dump has only the table's key, so a restore gives the partition a copy of that one. A restore in parallel may still lack an index.
 EXISTS (SELECT FROM pg_constraint own JOIN pg_constraint whole ON whole.oid = own.conparentid AND whole.conindid = own.conindid
-        WHERE own.conrelid = to_regclass(${codeName} || '.migration_in_progress_uses_this_column')
+        WHERE own.conrelid = (SELECT inhrelid FROM (${stops}) s)
           AND (SELECT count(*) FROM pg_index WHERE indrelid = own.confrelid) = 2
           AND obj_description(own.confrelid, 'pg_class') IS DISTINCT FROM coalesce(${eventTriggers}, 'none'))
 
