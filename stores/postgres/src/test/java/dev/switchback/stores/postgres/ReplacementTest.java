@@ -107,12 +107,12 @@ class ReplacementTest {
                     .contains(
                             "the default of code of public.orders has changed since the migration began",
                             "the table that replaces public.orders lacks its index by_total");
-            assertThatThrownBy(rig.amend().verify()::cutOver).hasMessageContaining("by_total");
+            rig.amend().database.alter("CREATE INDEX late_code ON orders (code)");
+            assertThatThrownBy(rig.verify()::cutOver).hasMessageContaining("late_code");
 
-            rig.database.alter("""
-                    CREATE INDEX by_total ON switchbacknew_things.orders (total);
-                    ALTER TABLE switchbacknew_things.orders ALTER code SET DEFAULT '2'""");
-            rig.verify().cutOver();
+            rig.amend().verify().cutOver();
+            assertThat(rig.database.texts("SELECT indexname FROM pg_indexes WHERE schemaname = 'public'"))
+                    .contains("by_total", "late_code");
             assertThat(rig.database.texts("SELECT pg_typeof(id) FROM late")).containsExactly("bigint");
             assertThatThrownBy(() -> rig.database.write("DELETE FROM orders"))
                     .hasMessageContaining("permission denied");

@@ -322,6 +322,8 @@ final class Rig implements AutoCloseable {
         readmit = true;
         order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, layout);
         readmit = false;
+        // The agent's next turn.
+        new CarriedRules(datasetShard()).add(amendment, PATIENT);
         return this;
     }
 

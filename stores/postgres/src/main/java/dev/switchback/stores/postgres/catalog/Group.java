@@ -130,7 +130,8 @@ public record Group(Layout layout) {
                 "",
                 RECORD,
                 List.of(),
-                resolver.domains(found.stream().flatMap(table -> table.columns().stream())));
+                resolver.domains(found.stream().flatMap(table -> table.columns().stream())),
+                Map.of());
     }
 
     /** What both stores of a move must agree on, for each table. */

@@ -76,16 +76,36 @@ public record LayoutResolver(
                                 fields.stream(),
                                 Stream.ofNullable(record).flatMap(List::stream),
                                 tables.stream().flatMap(each -> each.table().columns().stream()))
-                        .flatMap(columns -> columns)));
+                        .flatMap(columns -> columns)),
+                enums(tables));
     }
 
     Map<String, String> domains(Stream<Column> columns) {
         Object types = columns.map(Column::type).distinct().toArray(String[]::new);
+        return pairs("catalog/catalog#domains", types);
+    }
+
+    private Map<String, String> enums(List<MappedTable> tables) {
+        String[] types = tables.stream()
+                .flatMap(each -> each.table().columns().stream())
+                .filter(column -> !column.fitsJson())
+                .map(Column::type)
+                .distinct()
+                .toArray(String[]::new);
+        return types.length == 0
+                ? Map.of()
+                : pairs(
+                        "catalog/catalog#enums",
+                        types,
+                        tables.stream().map(MappedTable::name).toArray(String[]::new));
+    }
+
+    private Map<String, String> pairs(String template, Object... parameters) {
         return session
                 .query(
-                        new SqlTemplate().render("catalog/catalog#domains"),
+                        new SqlTemplate().render(template),
                         row -> Map.entry(row.getString(1), row.getString(2)),
-                        types)
+                        parameters)
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }

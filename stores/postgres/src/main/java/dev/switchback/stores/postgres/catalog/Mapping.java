@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param fields that query's columns
  * @param wholeFields those of them that are nothing but a further table's rows
  * @param domains the type under each domain that a field or a column has, with its length or precision
+ * @param enums text, or an array of it, for each enum that is in no key and so could be held as its labels
  */
 public record Mapping(
         Layout layout,
@@ -24,10 +25,11 @@ public record Mapping(
         String query,
         List<Column> fields,
         List<String> wholeFields,
-        Map<String, String> domains) {
+        Map<String, String> domains,
+        Map<String, String> enums) {
     /** The same tables, which give the record of another layout. */
     public Mapping giving(List<Column> record, List<String> whole) {
-        return new Mapping(layout, tables, root, query, record, whole, domains);
+        return new Mapping(layout, tables, root, query, record, whole, domains, enums);
     }
 
     /** The fields that are still whole in a layout that lacks these tables and columns. */

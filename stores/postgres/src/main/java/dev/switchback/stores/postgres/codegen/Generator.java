@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
+import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
 import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.codegen.capture.FillCode;
@@ -67,6 +68,9 @@ public record Generator(Blueprint blueprint) {
                 "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
         new DumpAndPublicationRights(session, names)
                 .afterCreatingFunctions(blueprint.old().tableNames());
+        if (!records.form().enums().isEmpty() && session.hasSchema(names.feed())) {
+            RecordForm.showEnums(session, names);
+        }
         new LeastEpoch(blueprint).planActivation(session);
     }
 

@@ -15,6 +15,7 @@ import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.codegen.drift.HiddenDependencies;
 import dev.switchback.stores.postgres.jdbc.Errors;
@@ -171,6 +172,9 @@ public record FeedInstaller(DatasetShard datasetShard) {
     }
 
     private QueryDescriber probe(Session session, IndexPlan plan) {
+        if (!FeedFormat.exists(session, datasetShard.names())) {
+            RecordForm.showEnums(session, datasetShard.names());
+        }
         List<Table.Column> fields =
                 Table.require(session, datasetShard.names().code() + ".shown").columns();
         return QueryDescriber.overRecord(session, datasetShard.names(), "document", fields, plan.document());
@@ -184,6 +188,7 @@ public record FeedInstaller(DatasetShard datasetShard) {
         SqlTemplate template =
                 Errors.addTo(keys.template()).with("pinned", Blueprint.PINNED).with("dataErrors", Errors.DATA_ERRORS);
         if (!FeedFormat.exists(session, datasetShard.names())) {
+            RecordForm.showEnums(session, datasetShard.names());
             session.execute(FeedFormat.withPasses(template)
                     .with("format", FeedFormat.FIRST)
                     .render("index/feed#schema"));

@@ -113,6 +113,17 @@ WITH RECURSIVE under(name, id, modifier, in_array, depth) AS (
   WHERE NOT (d.typcategory = 'A' AND d.oid <> t.oid))
 SELECT DISTINCT ON (name) name, format_type(id, modifier) || CASE WHEN in_array THEN '[]' ELSE '' END FROM under WHERE depth > 0 ORDER BY name, depth DESC
 
+-- name: enums
+-- Of these types, the enums and their arrays, unless one of the tables has such a column in a unique or foreign key.
+SELECT name, CASE WHEN t.typtype = 'e' THEN 'text' ELSE 'text[]' END
+FROM unnest(?::text[]) name JOIN pg_type t ON t.oid = to_regtype(name)
+JOIN pg_type e ON e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'
+WHERE NOT EXISTS (
+  SELECT FROM pg_attribute WHERE attrelid = ANY (?::text[]::regclass[]) AND atttypid = t.oid
+    AND (EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey))
+         OR EXISTS (SELECT FROM pg_constraint
+                    WHERE conrelid = attrelid AND contype IN ('f', 'x') AND attnum = ANY (conkey))))
+
 -- name: columns_used
 SELECT format('%I.%I', n.nspname, c.relname) AS table, a.attname AS column
 FROM pg_rewrite r

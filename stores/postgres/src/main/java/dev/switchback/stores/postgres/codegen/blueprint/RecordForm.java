@@ -6,9 +6,11 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Conversions;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +33,7 @@ import java.util.stream.Collectors;
  * @param whole the further tables that every layout has whole, whose rows the record holds as they are
  * @param exact false in a move that was designed before there was this form, which keeps the one that its stores agree on
  * @param domains the type under each. Our own types have those, so that only a table runs a domain's checks.
+ * @param enums those that are held as text, so that no type of ours keeps the application from dropping one
  */
 public record RecordForm(
         String schema,
@@ -39,7 +42,8 @@ public record RecordForm(
         List<MappedTable> whole,
         boolean exact,
         Conversions conversions,
-        Map<String, String> domains) {
+        Map<String, String> domains,
+        Map<String, String> enums) {
 
     /** Two stores may spell money differently. Clients see it as their own store does, so only what travels has this setting. */
     public static final String MONEY = "lc_monetary = 'C'";
@@ -52,7 +56,14 @@ public record RecordForm(
     /** Of a layout that has no other beside it. */
     public static RecordForm alone(String schema, List<String> keyFields, Mapping only) {
         return new RecordForm(
-                schema, keyFields, only.fields(), tables(only, only.wholeFields()), true, Conversions.NONE, Map.of());
+                schema,
+                keyFields,
+                only.fields(),
+                tables(only, only.wholeFields()),
+                true,
+                Conversions.NONE,
+                Map.of(),
+                Map.of());
     }
 
     public static RecordForm of(Blueprint blueprint) {
@@ -80,7 +91,8 @@ public record RecordForm(
                 migration == null
                         ? Conversions.NONE
                         : new Conversions(migration.expansion().replacements()),
-                domains);
+                domains,
+                blueprint.next() == null && old.adopted() ? old.enums() : Map.of());
     }
 
     private static boolean hasWhole(Mapping next, MappedTable table) {
@@ -153,6 +165,15 @@ public record RecordForm(
                 .with("code", schema)
                 .with("rowTypes", rowTypes())
                 .with("shownDefinition", Sql.list(fields, this::definition))
+                .with(
+                        "showEnums",
+                        Sql.join(
+                                "",
+                                fields,
+                                field -> isHeldAsLabel(field)
+                                        ? "ALTER TYPE %s.shown ALTER ATTRIBUTE %s TYPE %s;"
+                                                .formatted(schema, field.quoted(), field.type())
+                                        : ""))
                 .render("codegen/blueprint/record_form#types");
     }
 
@@ -187,7 +208,8 @@ public record RecordForm(
                     String value = "r." + field.quoted();
                     return tableOf(field.name())
                             .map(table -> (fitsJson(table) ? "to_jsonb" : schema + ".as_jsonb") + "(" + value + ")")
-                            .orElseGet(() -> asText(field).isPresent() ? value + "::" + typeOf(field) : value);
+                            .orElseGet(() ->
+                                    asText(field).isPresent() ? value + "::" + typeOf(field) : stored("r.", field));
                 },
                 named);
     }
@@ -247,7 +269,28 @@ public record RecordForm(
 
     /** The type in which our functions hold the column's values. */
     public String typeOf(Column column) {
-        return domains.getOrDefault(column.type(), column.type());
+        return enums.getOrDefault(column.type(), domains.getOrDefault(column.type(), column.type()));
+    }
+
+    public boolean isHeldAsLabel(Column column) {
+        return enums.containsKey(column.type());
+    }
+
+    /** An expression: the column of our row with this prefix, as its table takes it. */
+    public String stored(String prefix, Column column) {
+        return prefix + column.quoted() + (isHeldAsLabel(column) ? "::" + column.type() : "");
+    }
+
+    public String stored(String prefix, List<Column> columns) {
+        return Sql.list(columns, column -> stored(prefix, column));
+    }
+
+    /** An index's SQL must be shown the real types. This is for the transaction that makes the feed, or the functions beside one. */
+    public static void showEnums(Session session, Names names) {
+        String function = names.code() + ".show_enums";
+        if (session.isTrue("SELECT to_regproc(?) IS NOT NULL", function)) {
+            session.execute("SELECT " + function + "()");
+        }
     }
 
     public String definition(Column column) {
@@ -258,7 +301,7 @@ public record RecordForm(
     public String selected(String prefix, Column column) {
         return prefix
                 + column.quoted()
-                + (domains.containsKey(column.type()) ? "::" + typeOf(column) + " AS " + column.quoted() : "");
+                + (!typeOf(column).equals(column.type()) ? "::" + typeOf(column) + " AS " + column.quoted() : "");
     }
 
     public String carried(Column column) {

@@ -28,11 +28,11 @@ public final class Assignments {
 
     /** Gives the row {@code t} the values with this prefix. */
     public static String of(RecordForm form, List<Column> columns, String prefix) {
-        return Sql.list(columns, column -> column.quoted() + " = " + value(form, column, prefix + column.quoted()));
+        return Sql.list(columns, column -> column.quoted() + " = " + value(form, column, form.stored(prefix, column)));
     }
 
     private static String value(RecordForm form, Column column, String given) {
-        if (SMALL_TYPES.contains(column.baseType())) {
+        if (SMALL_TYPES.contains(column.baseType()) || form.isHeldAsLabel(column)) {
             return given;
         }
         return new SqlTemplate()

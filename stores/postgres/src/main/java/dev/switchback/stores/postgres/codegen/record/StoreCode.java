@@ -237,6 +237,7 @@ public record StoreCode(
                 .with("sameRowText", Sql.literal(template.get("sameRow")))
                 .with("storedNames", Sql.textArray(table.storedNames()))
                 .with("namesText", Sql.literal(template.get("names")))
+                .with("valuesText", Sql.literal(layouts.form().stored("r.", table.stored())))
                 .with("identityText", Sql.literal(Sql.columns("r.", table.identity())))
                 .with("assignmentTexts", Sql.textArray(assignments(table)))
                 .with(
@@ -251,7 +252,7 @@ public record StoreCode(
 
     private List<String> assignments(MappedTable table) {
         return assigned(table).stream()
-                .map(column -> column.quoted() + " = r." + column.quoted())
+                .map(column -> column.quoted() + " = " + layouts.form().stored("r.", column))
                 .toList();
     }
 
@@ -295,7 +296,8 @@ public record StoreCode(
     }
 
     private String insert(MappedTable table) {
-        SqlTemplate template = layouts.scopeOf(table).with("values", Sql.columns("r.", table.storedNames()));
+        SqlTemplate template =
+                layouts.scopeOf(table).with("values", layouts.form().stored("r.", table.stored()));
         return write(template, "_added", "insert_one", "insert", "require_inserted");
     }
 

@@ -140,9 +140,9 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("endStoring", template.render(TEMPLATES + "end_storing"))
                 .with("assignments", Assignments.of(form, assigned(), "_given."))
                 .with("held", Sql.columns("t.", assigned))
-                .with("wanted", Sql.columns("_given.", assigned))
+                .with("wanted", form.stored("_given.", assigned()))
                 .with("names", Sql.columns("", root.storedNames()))
-                .with("values", Sql.columns("_given.", root.storedNames()))
+                .with("values", form.stored("_given.", root.stored()))
                 .with("fields", Sql.columns("t.", fields))
                 .with("targets", Sql.columns("_after.", fields));
         SqlTemplate row = named.with("returned", named.render(TEMPLATES + "returned"));

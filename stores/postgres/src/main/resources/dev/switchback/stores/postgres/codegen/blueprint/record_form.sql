@@ -3,6 +3,8 @@
 -- name: types
 ${rowTypes}
 CREATE TYPE ${code}.shown AS (${shownDefinition});
+CREATE FUNCTION ${code}.show_enums() RETURNS void LANGUAGE plpgsql SET search_path FROM CURRENT AS $switchback$
+BEGIN ${showEnums} END $switchback$;
 
 -- A json value may hold a NUL or half of a surrogate pair, which jsonb cannot. Nothing is stored from this form.
 CREATE FUNCTION ${code}.as_jsonb(_value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $switchback$

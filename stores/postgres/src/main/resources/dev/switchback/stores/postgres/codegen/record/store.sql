@@ -176,4 +176,4 @@ WHERE t.ctid = r._place AND t.tableoid = r._partition;
 INSERT INTO ${table} (${names}) OVERRIDING SYSTEM VALUE VALUES (${values});
 
 -- name: insert
-INSERT INTO ${table} (${names}) OVERRIDING SYSTEM VALUE SELECT * FROM unnest(${rows});
+INSERT INTO ${table} (${names}) OVERRIDING SYSTEM VALUE SELECT ${values} FROM unnest(${rows}) r;

@@ -150,7 +150,8 @@ ${delete}
 
 -- name: insert_part
         IF _knotted[${place}] AND _added${n} IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', ${tableText}, ${namesText}, ${firstParameter} + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                ${tableText}, ${namesText}, ${valuesText}, ${firstParameter} + 3));
           _expected := _expected + cardinality(_added${n});
         END IF;
 
