@@ -122,16 +122,26 @@ class SubscriptionTest {
         try (Migrating run = way.start(ITEMS, TO_GOODS).fill()) {
             run.old().alter("""
                     BEGIN;
+                    UPDATE items SET code = code WHERE id = 1;
                     CREATE TABLE parent (LIKE items) PARTITION BY RANGE (id);
                     ALTER TABLE parent ATTACH PARTITION items DEFAULT;
                     UPDATE parent SET code = 'through' WHERE id = 1;
                     ALTER TABLE parent DETACH PARTITION items;
+                    UPDATE items SET code = code WHERE id = 1;
                     CREATE TABLE ancestor (code text);
                     ALTER TABLE items INHERIT ancestor;
                     UPDATE ancestor SET code = 'inherited' WHERE code = 'c2';
                     ALTER TABLE items NO INHERIT ancestor;
                     COMMIT""");
             assertThat(run.newTexts(NEW_ROWS)).startsWith("(1,through)", "(2,inherited)");
+
+            run.old().alter("""
+                    DELETE FROM items WHERE id = 1;
+                    CREATE TABLE bare ();
+                    ALTER TABLE items INHERIT bare;
+                    DELETE FROM bare;
+                    ALTER TABLE items NO INHERIT bare""");
+            assertThat(run.newTexts(NEW_ROWS)).isEmpty();
         }
     }
 }

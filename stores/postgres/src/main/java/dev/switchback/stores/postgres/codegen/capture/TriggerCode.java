@@ -34,7 +34,7 @@ public final class TriggerCode {
     }
 
     public String functions(RecordCode records) {
-        List<String> parts = new ArrayList<>(List.of(template.render("catalog/subscriptions#functions")));
+        List<String> parts = new ArrayList<>(List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions()));
         if (blueprint.move() == null) {
             parts.add(template.render("codegen/capture/unfenced#table"));
             parts.add(template.with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"))
@@ -223,9 +223,7 @@ public final class TriggerCode {
 
     /** For the writes that fire none of the table's statement triggers. */
     private String byRow(MappedTable table, String function) {
-        String unseen = template.with("tableName", Sql.literal(table.name()))
-                .fill("${code}.passes_statement_triggers(${tableName})");
-        return trigger(table, "switchback_unseen", "AFTER INSERT OR UPDATE OR DELETE", Triggers.ROW, unseen, function)
+        return new Conditions(blueprint).unseenTriggers(table, function)
                 + inLaterPartitions(table, function);
     }
 

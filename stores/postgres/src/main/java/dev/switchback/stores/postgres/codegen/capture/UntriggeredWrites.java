@@ -84,6 +84,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
         return String.join(
                 "\n",
                 blueprint.template().render("codegen/capture/bypasses#before_arming"),
+                new Conditions(blueprint).functions(),
                 arming,
                 blueprint
                         .template()

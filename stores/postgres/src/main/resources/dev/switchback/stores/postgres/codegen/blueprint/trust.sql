@@ -7,7 +7,7 @@ pg_catalog.has_schema_privilege(
   pg_catalog.to_regnamespace(${stateName})::pg_catalog.oid, 'CREATE')
 
 -- name: not_storing
-(current_setting('switchback.storing', true) IS DISTINCT FROM pg_trigger_depth()::text OR NOT ${code}.may_store(CURRENT_USER))
+${code}.is_not_storing(CURRENT_USER)
 
 -- name: may_store
 -- It runs under the writer's search path, so every name is qualified.

@@ -126,7 +126,9 @@ OR EXISTS (${scans} LIMIT 0)
 
 -- name: vetting
 -- It fires after the trigger that mirrors. Being STABLE, it sees both layouts as they were before the statement.
-CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER ${pinned} AS $switchback$
+-- It nearly always has nothing to do, so it leaves the other settings for require_unloaded to pin.
+CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER
+SET search_path FROM CURRENT AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];

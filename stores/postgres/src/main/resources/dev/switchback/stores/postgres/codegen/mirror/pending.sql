@@ -17,7 +17,12 @@
     _ignored := set_config(${underWay}, concat(${storingEntry}, current_setting(${underWay}, true)), true);
 
 -- name: resume
-    _ignored := set_config(${underWay}, ${code}.without_entry(current_setting(${underWay}, true), ${storingEntry}), true);
+    _ignored := current_setting(${underWay}, true);
+    IF starts_with(_ignored, '(storing') THEN
+      _ignored := set_config(${underWay}, right(_ignored, -strpos(_ignored, ')')), true);
+    ELSE
+      _ignored := set_config(${underWay}, regexp_replace(_ignored, ${storingEntry}, '', 'q'), true);
+    END IF;
 
 -- name: mirror_noted
   IF current_setting(${lastNote}, true) <> '' AND concat(current_setting(${underWay}, true)) = '' THEN
@@ -49,10 +54,6 @@ CREATE TABLE ${code}.postponed (${keyDefinition}, PRIMARY KEY (${keyNames}));
 CREATE TABLE ${code}.reminders ();
 ALTER TABLE ${code}.reminders REPLICA IDENTITY FULL;
 
--- It names each argument once, so that the planner puts it in line. Otherwise each transaction would plan it anew.
-CREATE FUNCTION ${code}.without_entry(_entries text, _entry text) RETURNS text IMMUTABLE
-RETURN regexp_replace(_entries, _entry, '', 'q');
-
 -- It runs as the writer, under the writer's search path.
 CREATE FUNCTION ${code}.begin_statement() RETURNS trigger LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -68,11 +69,16 @@ END $switchback$;
 -- Whether a statement named the table. A foreign key's action begins inside the server's trigger, and ends with the statement around it.
 CREATE FUNCTION ${code}.end_statement(_table oid, _event text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _entries text := concat(current_setting(${underWay}, true));
-  _named boolean := strpos(_entries, concat('(', _table, _event, pg_trigger_depth(), ')')) > 0;
-  _entry text := concat('(', _table, _event, pg_trigger_depth() + (NOT _named)::integer, ')');
+  _entries text := current_setting(${underWay}, true);
+  _entry text := concat('(', _table, _event, pg_trigger_depth(), ')');
+  _named boolean;
 BEGIN
-  _entries := set_config(${underWay}, ${code}.without_entry(_entries, _entry), true);
+  IF _entries = _entry THEN
+    RETURN set_config(${underWay}, '', true) IS NOT NULL;
+  END IF;
+  _named := strpos(concat(_entries), _entry) > 0;
+  _entry := concat('(', _table, _event, pg_trigger_depth() + (NOT _named)::integer, ')');
+  _entries := set_config(${underWay}, regexp_replace(concat(_entries), _entry, '', 'q'), true);
   RETURN _named;
 END $switchback$;
 
