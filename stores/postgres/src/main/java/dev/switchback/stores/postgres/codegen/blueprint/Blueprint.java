@@ -250,11 +250,11 @@ public record Blueprint(
         return move == null ? ordinary : MoveValues.addTo(ordinary, keys, move);
     }
 
-    /** Adds the statements that go around our own writes. Without a second layout in this database there are none. */
+    /** Adds the expressions that go around our own writes. Without a second layout in this database they do nothing. */
     private SqlTemplate aroundStoring(SqlTemplate template) {
         SqlTemplate entry = template.with("storingEntry", new TrustCode(keys.names()).storingEntry());
-        return template.with("holdMirror", migration == null ? "" : entry.render("codegen/mirror/pending#hold"))
-                .with("resumeMirror", migration == null ? "" : entry.render("codegen/mirror/pending#resume"));
+        return template.with("holdMirror", migration == null ? "NULL" : entry.render("codegen/mirror/pending#hold"))
+                .with("resumeMirror", migration == null ? "NULL" : entry.render("codegen/mirror/pending#resume"));
     }
 
     private SqlTemplate withRoot(SqlTemplate template) {

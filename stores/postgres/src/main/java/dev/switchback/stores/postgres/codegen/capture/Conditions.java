@@ -15,7 +15,9 @@ record Conditions(Blueprint blueprint) {
     String functions() {
         SqlTemplate template = blueprint.keys().names().template();
         String functions = template.render(TEMPLATES + "shared") + "\n"
-                + Sql.lines(blueprint.isOfAGroup() ? List.of() : blueprint.tables(), table -> scopeOf(table).render(TEMPLATES + "of_table"));
+                + Sql.lines(
+                        blueprint.isOfAGroup() ? List.of() : blueprint.tables(),
+                        table -> scopeOf(table).render(TEMPLATES + "of_table"));
         // They go inside a block that has the usual quote.
         return template.with("functions", Sql.literal(functions.replace("$switchback$", "$switchback_condition$")))
                 .render(TEMPLATES + "unless_there");
@@ -26,7 +28,8 @@ record Conditions(Blueprint blueprint) {
         SqlTemplate scope = scopeOf(table);
         String asking = scope.fill("${code}.passes_statement_triggers(${tableName})");
         if (blueprint.isOfAGroup()) {
-            return Triggers.create(scope, "switchback_unseen", "AFTER INSERT OR UPDATE OR DELETE", Triggers.ROW, asking, function);
+            return Triggers.create(
+                    scope, "switchback_unseen", "AFTER INSERT OR UPDATE OR DELETE", Triggers.ROW, asking, function);
         }
         String knowing = scope.fill("${code}.is_unseen_${n}(${tableName})");
         return Triggers.create(scope, "switchback_unseen", "AFTER INSERT OR UPDATE", Triggers.ROW, knowing, function)
@@ -34,7 +37,10 @@ record Conditions(Blueprint blueprint) {
     }
 
     private SqlTemplate scopeOf(MappedTable table) {
-        return blueprint.keys().names().template()
+        return blueprint
+                .keys()
+                .names()
+                .template()
                 .with("table", table.name())
                 .with("tableName", Sql.literal(table.name()))
                 .with("n", blueprint.numberOf(table));

@@ -34,7 +34,8 @@ public final class TriggerCode {
     }
 
     public String functions(RecordCode records) {
-        List<String> parts = new ArrayList<>(List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions()));
+        List<String> parts = new ArrayList<>(
+                List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions()));
         if (blueprint.move() == null) {
             parts.add(template.render("codegen/capture/unfenced#table"));
             parts.add(template.with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"))
@@ -223,8 +224,7 @@ public final class TriggerCode {
 
     /** For the writes that fire none of the table's statement triggers. */
     private String byRow(MappedTable table, String function) {
-        return new Conditions(blueprint).unseenTriggers(table, function)
-                + inLaterPartitions(table, function);
+        return new Conditions(blueprint).unseenTriggers(table, function) + inLaterPartitions(table, function);
     }
 
     /** The one kind of trigger that a partition has from its first moment. partitions.sql takes over from it. */

@@ -131,6 +131,11 @@ public record StoreCode(
                                                 textsOf(table),
                                                 table,
                                                 purpose == Purpose.REQUEST ? List.of() : mayLoseRows)))
+                .with(
+                        "anyGone",
+                        "false"
+                                + Sql.join(
+                                        "", tables, table -> " OR _gone" + blueprint.numberOf(table) + " IS NOT NULL"))
                 .with("deletes", deletes())
                 .with("updates", Sql.lines(tables, table -> update(table) + "\n" + insert(table)))
                 .render("codegen/record/store#block");
@@ -264,7 +269,7 @@ public record StoreCode(
         SqlTemplate template = scopeOf(table)
                 .with("assignments", Assignments.of(layouts.form(), assigned(table), "r."))
                 .with("inTheirPartitions", inTheirPartitions(table));
-        return template.with("ofAllColumns", write(template, "_changed", "update_one", byPlace("update", table), null))
+        return withForms(template, "_changed", "update_one", byPlace("update", table))
                 .with("triesOrders", purpose != Purpose.EXACT_MIRROR)
                 .with("requireUpdated", ofRequest(template, "require_updated"))
                 .render("codegen/record/store#update_changed");
@@ -302,11 +307,14 @@ public record StoreCode(
     }
 
     private String write(SqlTemplate ofTable, String rows, String ofOne, String ofMany, @Nullable String check) {
+        SqlTemplate template = withForms(ofTable, rows, ofOne, ofMany);
+        return template.with("requireWritten", ofRequest(template, check)).render("codegen/record/store#each_kind");
+    }
+
+    private static SqlTemplate withForms(SqlTemplate ofTable, String rows, String ofOne, String ofMany) {
         SqlTemplate template = ofTable.with("rows", rows + ofTable.get("n"));
         return template.with("ofOne", template.render("codegen/record/store#" + ofOne))
-                .with("ofMany", template.render("codegen/record/store#" + ofMany))
-                .with("requireWritten", ofRequest(template, check))
-                .render("codegen/record/store#each_kind");
+                .with("ofMany", template.render("codegen/record/store#" + ofMany));
     }
 
     /** A mirror needs no such check, since what it reads back must be what it was given. */

@@ -23,9 +23,14 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
         List<String> wholeFields =
                 layouts.form().whole().stream().map(MappedTable::field).toList();
         String lessWholeFields = wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields);
-        return blueprint
-                .template()
-                .with("fieldNames", Sql.textArray(Table.names(old.fields())))
+        SqlTemplate template = blueprint.template().with("fieldNames", Sql.textArray(Table.names(old.fields())));
+        return template.with(
+                        "isPlainPut",
+                        wholeFields.isEmpty() && distinctChecks().isEmpty()
+                                ? template.with("mayBeLossy", mayBeLossy())
+                                        .render("codegen/serve/requested#is_plain_put")
+                                : "false")
+                .with("plainBody", readable(template, "_body", lossyFields()))
                 .with(
                         "keyAsJson",
                         Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
@@ -125,6 +130,20 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                 .toList();
     }
 
+    private String mayBeLossy() {
+        return lossyFields().isEmpty()
+                ? "false"
+                : Sql.join(
+                        " OR ",
+                        lossyFields(),
+                        field -> "jsonb_typeof(_body -> " + Sql.literal(field.name()) + ") IN "
+                                + switch (field.baseType()) {
+                                    case "jsonb" -> "('null')";
+                                    case "json" -> "('null', 'array', 'object', 'string', 'number')";
+                                    default -> "('array', 'object')";
+                                });
+    }
+
     private String findUnchanged() {
         if (lossyFields().isEmpty()) {
             return "";
@@ -132,17 +151,7 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
         return blueprint
                 .template()
                 .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
-                .with(
-                        "mayBeLossy",
-                        Sql.join(
-                                " OR ",
-                                lossyFields(),
-                                field -> "jsonb_typeof(_body -> " + Sql.literal(field.name()) + ") IN "
-                                        + switch (field.baseType()) {
-                                            case "jsonb" -> "('null')";
-                                            case "json" -> "('null', 'array', 'object', 'string', 'number')";
-                                            default -> "('array', 'object')";
-                                        }))
+                .with("mayBeLossy", mayBeLossy())
                 .with("comparisons", Sql.lines(lossyFields(), field -> render("is_unchanged", field)))
                 .render("codegen/serve/requested#find_unchanged");
     }

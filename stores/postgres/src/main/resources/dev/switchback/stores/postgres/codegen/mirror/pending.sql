@@ -14,15 +14,10 @@
 -- Any role can change a setting, and a trigger can be turned off. So no write rests on the entries: what is left is mirrored at commit.
 
 -- name: hold
-    _ignored := set_config(${underWay}, concat(${storingEntry}, current_setting(${underWay}, true)), true);
+set_config(${underWay}, concat(${storingEntry}, current_setting(${underWay}, true)), true)
 
 -- name: resume
-    _ignored := current_setting(${underWay}, true);
-    IF starts_with(_ignored, '(storing') THEN
-      _ignored := set_config(${underWay}, right(_ignored, -strpos(_ignored, ')')), true);
-    ELSE
-      _ignored := set_config(${underWay}, regexp_replace(_ignored, ${storingEntry}, '', 'q'), true);
-    END IF;
+set_config(${underWay}, split_part(_outer, '|', 1), true)
 
 -- name: mirror_noted
   IF current_setting(${lastNote}, true) <> '' AND concat(current_setting(${underWay}, true)) = '' THEN
@@ -31,13 +26,13 @@
 
 -- name: begin_request
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
-${holdMirror}
+    _ignored := ${holdMirror};
     IF NOT (${isPlain}) THEN
       _shared_only := ${code}.keeping_new_rows(${requestedKeys}, ${requestedRecords});
     END IF;
 
 -- name: end_request
-${resumeMirror}
+    _ignored := set_config(${underWay}, regexp_replace(current_setting(${underWay}), '[(]storing [0-9]*[)]', ''), true);
     IF current_setting(${lastNote}, true) <> '' THEN
       _ignored := ${code}.mirror_noted(false, ARRAY(SELECT unnest(${requestedKeys}) EXCEPT SELECT unnest(_shared_only)));
     END IF;

@@ -22,23 +22,22 @@ ${comparisons}
   IF ${differs} THEN
 ${references}
 ${beginStoring}
+    IF _seen_plain IS NOT TRUE OR ${anyGone} THEN
 ${deletes}
+    END IF;
 ${updates}
 ${endStoring}
   END IF;
 END
 
 -- name: begin_storing
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting(${underWay}, true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-${holdMirror}
-    _ignored := ${asTheUser};
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), ${holdMirror}, ${asTheUser});
 
 -- name: end_storing
-    _ignored := ${asPinned};
-${resumeMirror}
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+    _ignored := concat(${asPinned}, ${resumeMirror},
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
 
 -- name: declare
   _gone${n} ${rowType}[]; _changed${n} ${rowType}[]; _columns${n} varbit[]; _added${n} ${rowType}[];
@@ -112,12 +111,19 @@ ${requireWritten}
                FROM (SELECT ${heldColumns} FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
 
 -- name: update_changed
+  IF cardinality(_changed${n}) = 1 AND _columns${n}[1] IS NULL THEN
+    DECLARE
+      r ${rowType} := _changed${n}[1];
+    BEGIN
+      ${ofOne}
+    END;
+  ELSIF _changed${n} IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed${n}) > 1 AND (${triesOrders} OR current_setting(${parking}, true) = 'on') IS TRUE AND ${code}.has_unique_rules(${tableName}) THEN
       _reached := ${code}.update_in_some_order(${tableName}, ${tableText}, ${sameRowText}${inTheirPartitions},
                                                ${assignmentTexts}, _changed${n}, _columns${n}, ${identityText});
     ELSIF _columns${n}[1] IS NULL THEN
-${ofAllColumns}
+      ${ofMany}
     ELSE
       _reached := ${code}.update_columns(${tableName}, ${tableText}, ${sameRowText}${inTheirPartitions},
                                          ${assignmentTexts}, _changed${n}, _columns${n});
@@ -125,6 +131,7 @@ ${ofAllColumns}
     IF NOT _reached THEN
 ${requireUpdated}
     END IF;
+  END IF;
 
 -- name: delete_one
 DELETE FROM ${table} t WHERE ${sameRow};

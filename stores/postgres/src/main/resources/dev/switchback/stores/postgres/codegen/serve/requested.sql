@@ -46,7 +46,11 @@ ${requesting}
 END $switchback$;
 
 -- name: requesting
--- From _current and _body to _record, which may be another name for _current.
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF ${isPlainPut} THEN
+  _record := ${populate}(_current, ${plainBody});
+ELSE
 DECLARE
   _implied jsonb;
   _elements jsonb;
@@ -77,10 +81,14 @@ ${findUnchanged}
 ${exactValues}
 ${requestedRows}
 ${distinctChecks}
-  IF (${recordHasKey}) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
 END;
+END IF;
+IF (${recordHasKey}) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
+
+-- name: is_plain_put
+_current.${firstKeyField} IS NULL AND _body ?& ${fieldNames} AND _body - ${fieldNames} = '{}' AND NOT (${mayBeLossy})
 
 -- name: default
     IF NOT _body ? ${name} THEN
