@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -39,7 +40,7 @@ class QuietStepsTest {
     }
 
     @Test
-    void thoseThatABackupHoldsDoNotHoldUpExpandAndGoAtTheNextStep() throws SQLException {
+    void thoseThatABackupHoldsDoNotHoldUpExpandAndGoAtTheNextLook() throws SQLException {
         try (Session backup = rig.datasetShard().server().background()) {
             backup.begin("")
                     .execute("SET LOCAL idle_in_transaction_session_timeout = 0; TABLE " + NAMES.code() + ".known");
@@ -47,9 +48,27 @@ class QuietStepsTest {
         }
         assertThat(rig.database.texts(SPENT)).isNotEmpty();
 
-        rig.copy().verify().cutOver().contract();
-        assertThat(rig.database.texts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^switchbackex_'"))
-                .isEmpty();
+        rig.mirror();
+
+        assertThat(rig.database.texts(SPENT)).isEmpty();
+    }
+
+    @Test
+    void contractDropsThemAfterItsLockTooAndLeavesNoneOfTheirTriggers() throws SQLException {
+        rig.expand(SPLIT).copy().verify().cutOver();
+        try (Session reader = rig.datasetShard().server().background()) {
+            reader.begin("")
+                    .execute("SET LOCAL idle_in_transaction_session_timeout = 0; TABLE " + NAMES.code() + ".known");
+            rig.contract();
+
+            assertThat(rig.database.texts("""
+                    SELECT DISTINCT pronamespace::regnamespace FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                    JOIN pg_class c ON c.oid = tgrelid WHERE NOT tgisinternal AND relnamespace = 'public'::regnamespace""")).containsExactly("switchbackfn_" + Fixtures.DATASET);
+        }
+
+        new PostgresShard(rig.datasetShard()).look(rig.orders());
+
+        assertThat(rig.database.texts(SPENT)).isEmpty();
     }
 
     @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkQueueTest {
@@ -24,6 +27,28 @@ class WorkQueueTest {
         });
         second.join();
         assertThat(done).containsExactly("first", "second");
+    }
+
+    @Test
+    void aCrowdGoesInNoMoreWavesThanAllowed() throws InterruptedException {
+        WorkQueue queue = new WorkQueue(1, 2, Duration.ofHours(1));
+        Phaser pair = new Phaser(2);
+        List<Thread> others = Stream.generate(() ->
+                        new Thread(() -> queue.inTurn(() -> done.add("met " + pair.arriveAndAwaitAdvance()))))
+                .limit(2)
+                .toList();
+
+        queue.inTurn(() -> others.forEach(other -> {
+            other.start();
+            while (!Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING).contains(other.getState())) {
+                Thread.onSpinWait();
+            }
+        }));
+
+        for (Thread other : others) {
+            other.join(Duration.ofMinutes(1));
+        }
+        assertThat(done).containsExactly("met 1", "met 1");
     }
 
     @Test

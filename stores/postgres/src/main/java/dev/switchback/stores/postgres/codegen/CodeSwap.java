@@ -22,6 +22,11 @@ public record CodeSwap(Names names) {
 
     /** The tables must be locked. */
     public String activate(Blueprint blueprint) {
+        return describe(blueprint) + arm(blueprint);
+    }
+
+    /** The first part of that. It is enough that nobody can alter the tables, so no writer need wait for it. */
+    public String describe(Blueprint blueprint) {
         return "\n"
                 + names.template()
                         .with("generation", blueprint.generation())
@@ -29,8 +34,12 @@ public record CodeSwap(Names names) {
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard/shard#describe_code")
                 + "\n" + names.template().render("codegen/blueprint/record_form#point_indexes_at_shown")
-                + "\n" + UnnotedWrites.suspect(blueprint.template())
-                + "\n" + new LeastEpoch(blueprint).onActivation()
+                + "\n" + new LeastEpoch(blueprint).onActivation();
+    }
+
+    /** The rest. */
+    public String arm(Blueprint blueprint) {
+        return "\n" + UnnotedWrites.suspect(blueprint.template())
                 + (blueprint.move() == null
                         ? ""
                         : "\n" + MoveCode.onActivation(names) + "\n"

@@ -5,19 +5,34 @@ import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fills in spent.sql. It is for the functions of a lone layout, which keep nothing of the user's from changing. */
+/** Fills in spent.sql. */
 public record SpentCode(Names names) {
     private static final Logger LOG = LoggerFactory.getLogger(SpentCode.class);
 
-    /** Takes the place of {@link CodeSwap#dropOld}. */
+    /** Takes the place of {@link CodeSwap#dropOld}. It voids the step's own plans too, so it should come late. */
     public String setAside(Session session) {
         return DeferredDrops.hasEventTriggers(session) ? new CodeSwap(names).dropOld() : "\n" + render("set_aside");
     }
 
-    /** Once the step has committed. What a backup is reading stays for the next generation to drop. */
+    /** The same for a step that goes on to drop some of the dataset's tables or columns. */
+    public String setAsideAndLetGo(Session session) {
+        List<String> statements = session.texts(render("holds"));
+        return statements.stream().anyMatch(Objects::isNull)
+                ? new CodeSwap(names).dropOld()
+                : "\n" + Sql.script(statements) + setAside(session);
+    }
+
+    /** A condition: there is something to {@link #empty}. */
+    public String due() {
+        return render("due");
+    }
+
+    /** Once the step has committed. What a backup is reading stays for a later look. */
     public void empty(Session session) {
         try {
             session.execute(render("empty"));
@@ -38,6 +53,8 @@ public record SpentCode(Names names) {
 
     private String render(String part) {
         return names.template()
+                .with("eventTriggers", DeferredDrops.eventTriggers())
+                .with("emptiedView", names.template().render("codegen/spent#emptied_view"))
                 .with("spent", names.spentCode())
                 .with("spentName", Sql.literal(names.spentCode()))
                 .render("codegen/spent#" + part);

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  */
 public final class WorkQueue {
     private final int atOnce;
+    private final int mostWaves;
     private final Duration longestTurn;
 
     /** Only its holder waits for a turn to end, so that an end wakes one thread and not hundreds. */
@@ -20,11 +21,22 @@ public final class WorkQueue {
 
     private final Deque<Turn> turns = new ArrayDeque<>();
 
+    private int present;
+
+    /** The most that have been present since none was. */
+    private int crowd;
+
     private static final class Turn {
         final long beganNanos = System.nanoTime();
     }
 
     public WorkQueue(int atOnce, Duration longestTurn) {
+        this(atOnce, Integer.MAX_VALUE, longestTurn);
+    }
+
+    /** More go at once where a crowd would otherwise take over {@code mostWaves} turns. */
+    public WorkQueue(int atOnce, int mostWaves, Duration longestTurn) {
+        this.mostWaves = mostWaves;
         this.atOnce = atOnce;
         this.longestTurn = longestTurn;
     }
@@ -38,6 +50,7 @@ public final class WorkQueue {
 
     public <T> T inTurn(Supplier<T> work) {
         Turn turn;
+        arrive();
         firstInLine.lock();
         try {
             turn = begin();
@@ -53,7 +66,7 @@ public final class WorkQueue {
 
     private synchronized Turn begin() {
         try {
-            while (turns.size() >= atOnce) {
+            while (turns.size() >= Math.max(atOnce, Math.ceilDiv(crowd, mostWaves))) {
                 long left = longestTurn.toNanos() - (System.nanoTime() - turns.getFirst().beganNanos);
                 if (left <= 0) {
                     turns.removeFirst();
@@ -68,7 +81,17 @@ public final class WorkQueue {
         return turns.getLast();
     }
 
+    private synchronized void arrive() {
+        present++;
+        crowd = Math.max(crowd, present);
+        notifyAll();
+    }
+
     private synchronized void end(Turn turn) {
+        present--;
+        if (present == 0) {
+            crowd = 0;
+        }
         turns.remove(turn);
         notifyAll();
     }

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Generator;
+import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -173,6 +174,9 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             code.prepare(session, blueprint);
             String changedTriggers = PlannedDefinitions.agreeOn(
                     session, datasetShard.names(), move.transplant().definitions());
+            SpentCode spent = new SpentCode(datasetShard.names());
+            datasetShard.keepFromAltering(session, installed.tables(), attempt);
+            session.execute(code.describe(blueprint));
             datasetShard.commitSwap(
                     session,
                     installed.tables(),
@@ -180,11 +184,12 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
                     mode,
                     attempt,
                     move.transplant().guardOld() + "\n" + changedTriggers
-                            + code.activate(blueprint)
-                            + code.dropOld()
+                            + code.arm(blueprint)
                             + code.seal()
                             + datasetShard.names().template().render("move/move_fences#take_over_fences")
+                            + spent.setAside(session)
                             + "\n" + datasetShard.names().template().render("shard/shard#unlog_writers"));
+            spent.empty(session);
         });
     }
 

@@ -110,7 +110,7 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
     }
 
     /** It holds up no reader or writer. */
-    void keepFromAltering(Session session, List<String> tables, LockAttempt attempt) {
+    public void keepFromAltering(Session session, List<String> tables, LockAttempt attempt) {
         session.execute(inOrder(tables, attempt).render("shard/locks#weakly"));
     }
 

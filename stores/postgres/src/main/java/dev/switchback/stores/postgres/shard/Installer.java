@@ -60,6 +60,7 @@ public final class Installer {
     private final WayBack wayBack;
     private final SqlTemplate template;
     private final CodeSwap code;
+    private final SpentCode spent;
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
@@ -75,6 +76,7 @@ public final class Installer {
         this.store = store;
         this.template = datasetShard.names().template();
         this.code = new CodeSwap(datasetShard.names());
+        this.spent = new SpentCode(datasetShard.names());
         this.dataset = dataset;
         this.orders = dataset.shards().get(datasetShard.index());
         this.attempt = attempt;
@@ -130,11 +132,12 @@ public final class Installer {
             raiseFences(installed, "");
             installed = datasetShard.installed().orElseThrow();
         }
+        Installed from = installed;
         if (expansion == null) {
             new UnvalidatedKeys(datasetShard).validate(installed);
         }
         if (expansion != null && expansion.layout().equals(base.id())) {
-            contract(installed, expansion, base);
+            inTurn(() -> contract(from, expansion, base));
         } else if (!installed.layout().equals(base.id())) {
             throw restoredFromBefore(installed, base);
         } else if (expansion != null
@@ -142,15 +145,19 @@ public final class Installer {
                         || !expansion.layout().equals(mirroring.layout().id()))) {
             discard(installed, expansion, base);
         } else if (mirroring != null && expansion == null) {
-            createTables(installed, mirroring);
+            inTurn(() -> createTables(from, mirroring));
         } else if (mirroring != null && expansion != null && installed.mirror() == null) {
-            startMirroring(installed, expansion, mirroring);
+            inTurn(() -> startMirroring(from, expansion, mirroring));
         } else if (expansion != null && expansion.handover() != null) {
             handOver(installed);
         } else {
             raiseFences(installed, finish());
         }
         return true;
+    }
+
+    private void inTurn(Runnable rung) {
+        MachineTurns.inTurn(dataset.store(), datasetShard.index(), rung);
     }
 
     /** The fences come first. A cutover then waits for the names' lock, but nothing else keeps the orders from being done. */
@@ -350,18 +357,19 @@ public final class Installer {
             code.prepare(session, blueprint);
             session.execute(template.with("layout", expansion.layout())
                     .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
-            SpentCode spent = new SpentCode(datasetShard.names());
+            datasetShard.keepFromAltering(session, blueprint.tableNames(), attempt);
+            session.execute(code.describe(blueprint));
             datasetShard.commitSwap(
                     session,
                     blueprint.tableNames(),
                     LockMode.WRITERS,
                     attempt,
                     (keysFirst ? PostgresMirror.attachKeys(template, expansion, true) : "")
-                            + code.activate(blueprint)
-                            + spent.setAside(session)
+                            + code.arm(blueprint)
                             + code.seal()
                             + fences()
-                            + finish());
+                            + finish()
+                            + spent.setAside(session));
             spent.empty(session);
         });
     }
@@ -402,6 +410,7 @@ public final class Installer {
                 session.commit(code.activate(blueprint)
                         + amended
                         + code.dropOld()
+                        + dropBallast()
                         + forgetMirror(next)
                         + tellIndexes
                         + fences()
@@ -410,18 +419,28 @@ public final class Installer {
             }
             Blueprint blueprint = datasetShard.blueprint(session, installed, next, expansion.dropped());
             code.prepare(session, blueprint);
-            session.commit(datasetShard.lock(locked, replaced.sequences(), LockMode.EVERYONE, attempt)
-                    + requireVerdict
-                    + code.activate(blueprint)
-                    + amended
-                    + code.dropOld()
+            String setAside = spent.setAsideAndLetGo(session);
+            datasetShard.keepFromAltering(session, locked, attempt);
+            // The verdict is asked for here only so that it is planned. The ballast goes with the replaced functions.
+            session.execute(
+                    requireVerdict + code.describe(blueprint) + amended + template.render("shard/shard#shed_ballast"));
+            String statements = requireVerdict
+                    + code.arm(blueprint)
                     + forgetMirror(next)
                     + tellIndexes
                     + fences()
+                    + setAside
                     + drop
                     + replaced.drop()
                     + code.seal()
-                    + (expansion.swapped() ? "" : finish()));
+                    + (expansion.swapped() ? "" : finish());
+            if (expansion.doomed().stream().allMatch(each -> each.column() != null)) {
+                datasetShard.commitSwap(session, locked, LockMode.EVERYONE, attempt, statements);
+            } else {
+                session.commit(
+                        datasetShard.lock(locked, replaced.sequences(), LockMode.EVERYONE, attempt) + statements);
+            }
+            spent.empty(session);
         });
     }
 
@@ -508,6 +527,8 @@ public final class Installer {
                     + removal
                     + AddedColumns.unseal(kept)
                     + alongWith
+                    + dropBallast()
+                    + template.render("shard/shard#forget_flagged")
                     + forgetMirror(old)
                     + code.seal());
         });
@@ -570,7 +591,7 @@ public final class Installer {
     }
 
     private String forgetMirror(Layout remaining) {
-        return dropBallast() + template.with("layout", remaining.id()).render("shard/shard#forget_mirror");
+        return "\n" + template.with("layout", remaining.id()).render("shard/shard#forget_mirror");
     }
 
     private String dropBallast() {

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
 import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
@@ -34,6 +35,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
             boolean rights,
             boolean partitions,
             boolean deferredDrops,
+            boolean spent,
             boolean cascadeStop,
             boolean restored,
             boolean overhauled,
@@ -69,6 +71,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (due.deferredDrops()) {
             DeferredDrops.clear(session);
         }
+        if (due.spent()) {
+            new SpentCode(names).empty(session);
+        }
         if (due.cascadeStop()) {
             PinnedViews.mendCascadeStop(session, names);
         }
@@ -85,6 +90,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
         Due due = due(session, names, false);
         return due.rights()
                 || due.deferredDrops()
+                || due.spent()
                 || due.cascadeStop()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
@@ -100,6 +106,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
                         "overhauled",
                         noticesRestores ? names.template().render("codegen/drift/least_epoch#due") : "false")
                 .with("cascadeStop", PinnedViews.cascadeStopIsLost(names))
+                .with("spent", new SpentCode(names).due())
                 .with("shelf", DeferredDrops.due());
         return session.records(template.render("shard/looks#due"), Due.class).getFirst();
     }

@@ -6,6 +6,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -53,6 +54,7 @@ public final class MoveEnding {
         String restore =
                 !moving.isOld() ? transplant.atContract() : new Skips(datasetShard.names()).atRemoval(transplant);
         CodeSwap code = new CodeSwap(datasetShard.names());
+        SpentCode spent = new SpentCode(datasetShard.names());
         // Dropping the move's triggers waits for readers too.
         datasetShard.stepFrom(
                 installed, transplant.withSequences(installed.tables()), DatasetShard.LockMode.EVERYONE, session -> {
@@ -66,9 +68,10 @@ public final class MoveEnding {
                                     attempt)
                             + ending
                             + code.activate(blueprint)
-                            + code.dropOld()
+                            + spent.setAside(session)
                             + DeferredDrops.dropSchemas(datasetShard.names().move())
                             + code.seal());
+                    spent.empty(session);
                 });
     }
 

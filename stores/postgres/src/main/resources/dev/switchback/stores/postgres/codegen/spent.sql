@@ -1,14 +1,41 @@
 -- Dropping replaced functions after their step, so that no writer waits for it.
 
 -- name: set_aside
-DO $switchback$ BEGIN
-  IF EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace(${oldCodeName})) THEN
-    -- A trigger that has no successor must go under the lock.
-    DROP SCHEMA ${oldCode} CASCADE;
-  ELSE
-    ALTER SCHEMA ${oldCode} RENAME TO ${spent};
-  END IF;
+-- A trigger that has no successor must go under the lock.
+DO $switchback$
+DECLARE
+  _drop text;
+BEGIN
+  FOR _drop IN
+    SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
+    WHERE tgparentid = 0 AND (SELECT pronamespace FROM pg_proc WHERE oid = tgfoid) = to_regnamespace(${oldCodeName})
+      AND (SELECT relnamespace FROM pg_class WHERE oid = tgrelid) <> to_regnamespace(${oldCodeName})
+  LOOP
+    EXECUTE _drop;
+  END LOOP;
 END $switchback$;
+ALTER SCHEMA ${oldCode} RENAME TO ${spent};
+
+-- name: emptied_view
+-- An expression: the statement after which the view c reads nothing.
+(SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s WHERE false;', c.oid::regclass, string_agg(
+          format('NULL::%s%s AS %I', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, attname),
+          ', ' ORDER BY attnum))
+ FROM pg_attribute WHERE attrelid = c.oid)
+
+-- name: holds
+-- How the replaced functions' schema lets go of the dataset's tables, or a null if only its drop would do.
+SELECT DISTINCT (SELECT ${emptiedView} FROM pg_rewrite r JOIN pg_class c ON c.oid = r.ev_class
+                 WHERE (r.tableoid, r.oid) = (d.classid, d.objid))
+FROM ${state}.state s JOIN pg_class t ON t.oid IN (SELECT to_regclass(name) FROM unnest(s.tables) name)
+JOIN pg_depend d ON (d.refclassid, d.refobjid) IN ((t.tableoid, t.oid), ('pg_type'::regclass, t.reltype))
+LEFT JOIN pg_rewrite rule ON (rule.tableoid, rule.oid) = (d.classid, d.objid),
+     pg_identify_object(CASE WHEN rule.oid IS NULL THEN d.classid ELSE t.tableoid END, coalesce(rule.ev_class, d.objid), 0) o
+WHERE to_regnamespace(o.schema) = to_regnamespace(${oldCodeName})
+
+-- name: due
+EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, to_regnamespace(${spentName}))
+          AND deptype = 'n') AND ${eventTriggers} IS NULL
 
 -- name: empty
 -- The schema stays, because its going would have every session of the database plan everything anew.
@@ -16,14 +43,14 @@ DO $switchback$
 DECLARE
   _drop text;
 BEGIN
-  PERFORM set_config('lock_timeout', '200ms', true);
+  PERFORM set_config('lock_timeout', '20ms', true);
   PERFORM FROM ${state}.state FOR UPDATE;
   FOR _drop IN
     SELECT format('DROP %s IF EXISTS %s CASCADE', o.type, string_agg(o.identity, ', '))
     FROM pg_depend d, pg_identify_object(d.classid, d.objid, 0) o
     WHERE (d.refclassid, d.refobjid, d.deptype) = ('pg_namespace'::regclass, to_regnamespace(${spentName}), 'n')
-    -- A function's identity names types, so the functions go first.
-    GROUP BY o.type ORDER BY o.type <> 'function'
+    -- The tables are what a backup holds, and some keep a view from going. A function's identity names types.
+    GROUP BY o.type ORDER BY o.type <> 'table', o.type <> 'function'
   LOOP
     EXECUTE _drop;
   END LOOP;

@@ -11,7 +11,8 @@ ${neighbours}
 ${partitions}
 ) AS partitions, (SELECT to_json(z) FROM (
 ${zone}
-) z) AS zone, ${shelf} AS deferred_drops, ${restored} AS restored, ${overhauled} AS overhauled, (
+) z) AS zone, ${shelf} AS deferred_drops, ${spent} AS spent,
+ ${restored} AS restored, ${overhauled} AS overhauled, (
 ${cascadeStop}
 ) AS cascade_stop FROM ${state}.state
 

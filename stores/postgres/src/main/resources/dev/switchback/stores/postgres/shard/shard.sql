@@ -71,10 +71,15 @@ EXECUTE format('CREATE MATERIALIZED VIEW IF NOT EXISTS %s.ballast AS SELECT repe
   SELECT least(4000, coalesce(sum(pg_total_relation_size(coalesce(relid, to_regclass(name)))), 0) / 1000)::integer
   FROM ${state}.state, unnest(tables) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true));
 
+-- name: shed_ballast
+ALTER MATERIALIZED VIEW IF EXISTS ${state}.ballast SET SCHEMA ${oldCode};
+
+-- name: forget_flagged
+TRUNCATE ${state}.misfits, ${state}.differences;
+
 -- name: forget_mirror
 DELETE FROM ${state}.mirror;
 DELETE FROM ${state}.ranges;
-TRUNCATE ${state}.misfits, ${state}.differences;
 UPDATE ${state}.state SET expansion = NULL, layout = ${layout};
 
 -- name: hand_back
