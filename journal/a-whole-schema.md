@@ -27,5 +27,11 @@ what was there before, which `rollback --all` could not restore. Each is read as
 The old server prints the SQL, and quotes by its own keywords. `quote_all_identifiers` would have changed every name by which the planner compares tables, so only the words that are new in the
 other server's `pg_get_keywords()` are quoted. From release 17 an index is built with no search path. The rehearsal's tables are empty when their indexes are made, so it met no error; the function's text is read instead.
 
+## What a further application showed
+MLflow 3.10's 44 tables went from PostgreSQL 15 to 18, back and forth and through contract, under 1,089 requests of which none failed. Two things were wrong all the same.
+
+- `plan FILE` refused every group, and advised running `plan`. The refusal was meant for `misfits --plan`, which `plan` had since begun to call. Our tests had used only `plan --move`.
+- The dump differed in five checks. A server prints `state IN ('a', 'b')` on a `varchar` in a form that it reads back as another, so a restored dump differs too. Leaving out one cast makes it read back as it was.
+
 ## Tests
 `WholeDatabaseTest`, `MoveFilesTest`, and the tutorial in `TutorialsIT`.

@@ -288,7 +288,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [Two servers were taken for one database](servers-taken-for-one.md) | fixed |
 |  | [A move's old tables answered privileged roles with stale rows](stale-reads-at-contract.md) | fixed, but for a superuser's `COPY` |
 |  | [A trigger that came during a split was not asked about](trigger-added-outside-the-dataset.md) | fixed |
-|  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed, but for a move that was already cut over |
+|  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed |
+|  | [An amendment dropped a deposit](amendment-dropped-a-deposit.md) | fixed |
 |  | [A deleted record's value overwrote that of the record which took its key](kept-value-reached-a-later-record.md) | fixed |
 |  | [The checker took a counter that began again for a new tag](checker-took-a-new-counter-for-a-tag.md) | fixed |
 |  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | fixed |

@@ -17,6 +17,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.data.Verdict;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
@@ -439,6 +440,16 @@ final class MoveRig implements AutoCloseable {
     /** Returns with the verdict that follows. */
     MoveRig amend() {
         return inspectAmendment().verify();
+    }
+
+    /** What {@code plan} asks after the rehearsal, of a move to an empty store. */
+    Misfits lookAhead() throws SQLException {
+        try (Database empty = Database.newStore()) {
+            StoreSpec target = new StoreSpec("next", List.of(empty.url()));
+            Plan asItIs = Fixtures.plan(Json.MAPPER.createObjectNode(), target.name(), null);
+            return driver.misfits(new Misfits.OfPlan(
+                    new Inspection.OfPlan(store, slicing, layout, asItIs, target), Duration.ofMinutes(1)));
+        }
     }
 
     /** What {@code amend} would find. */

@@ -39,6 +39,8 @@ class WholeDatabaseTest {
             CREATE TRIGGER found INSTEAD OF INSERT ON names FOR EACH ROW EXECUTE FUNCTION found();
             CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM names; RETURN NULL; END';
             CREATE TRIGGER look AFTER INSERT ON person EXECUTE FUNCTION look();
+            CREATE TABLE job (state varchar(9) CHECK (state IN ('new', 'it''s ]done')));
+            CREATE INDEX ON job (state) WHERE state NOT IN ('a', 'b');
             CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM team; CREATE UNIQUE INDEX ON total (count)""";
 
     @Test
@@ -57,6 +59,23 @@ class WholeDatabaseTest {
             assertThat(next.dumpOfSchema()).isEqualTo(twin.dumpOfSchema());
             assertThat(next.texts("SELECT id FROM sale UNION ALL TABLE total")).containsExactly("1", "2");
             assertThat(next.texts("SELECT nextval('ticket') > 70")).containsExactly("t");
+        }
+    }
+
+    @Test
+    void aViewThatListsValuesOfAVarcharArrivesAsItWas() throws Exception {
+        String definition = "SELECT pg_get_viewdef('chosen')";
+        try (MoveRig rig = MoveRig.ofGroup(
+                        TABLE + "CREATE VIEW chosen AS SELECT name::varchar IN ('a', 'b') AS yes FROM team")
+                .start()) {
+            assertThat(rig.next.getFirst().texts(definition)).isEqualTo(rig.old.texts(definition));
+        }
+    }
+
+    @Test
+    void planFindsNoMisfitsToLookAheadFor() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(TABLE)) {
+            assertThat(rig.lookAhead().misfits()).isEmpty();
         }
     }
 

@@ -32,7 +32,7 @@ public final class Definitions {
             .with("needs", new SqlTemplate().render("catalog/definitions#needs"));
 
     private final Session session;
-    private final List<String> tables;
+    private final String tableIds;
     private final List<DropTarget> doomed;
     private final String searchPath;
     private final List<String> searched;
@@ -45,11 +45,12 @@ public final class Definitions {
     /** Of tables and views only {@code tables} get SQL, which leaves out the {@code doomed} columns. */
     public Definitions(Session session, List<String> tables, List<DropTarget> doomed) {
         this.session = session;
-        this.tables = tables;
         this.doomed = doomed;
         searchPath = session.texts("SHOW search_path").getFirst();
         searched = session.texts("SELECT unnest(current_schemas(false))");
         session.execute("SET LOCAL search_path = '';" + SCOPE.render("catalog/definitions#pin_formats"));
+        tableIds = session.texts("SELECT ?::text[]::regclass[]::oid[]::text", (Object) tables.toArray(String[]::new))
+                .getFirst();
     }
 
     public static SqlTemplate template() {
@@ -71,7 +72,7 @@ public final class Definitions {
                                 Definition.class,
                                 address.catalog(),
                                 address.id(),
-                                tables.toArray(String[]::new),
+                                tableIds,
                                 Json.text(doomed))
                         .getFirst());
         return found.partOf() == null ? found : of(found.partOf());

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads SQL word by word, for what the catalog does not record. It errs towards finding a name. */
 public final class SqlText {
+    private static final Pattern CAST_LIST = Pattern.compile(
+            "(ANY|ALL) \\(\\((ARRAY\\[(?:(?:'[^']*+')++::character varying(?:, )?)++\\])\\)::text\\[\\]\\)");
     private static final String NAME = "(?:\"[^\"]*+\")++|[\\p{L}_][\\p{L}\\p{N}_$]*+";
     private static final Pattern COMPUTED_STATEMENT =
             Pattern.compile("(?i)\\bexecute\\s++(?!'(?:[^']++|'')*+'\\s*+(?:;|using\\b|into\\b|loop\\b))");
@@ -196,6 +198,17 @@ public final class SqlText {
                         ? Sql.identifier(term.first().text())
                                 + sql.substring(term.first().end(), term.last().end())
                         : null);
+    }
+
+    /**
+     * A server prints a varchar's IN list with a cast, which it would read back as a cast of each value, and then print so. Left out,
+     * the cast is added as it was at first.
+     */
+    public static String keepingLists(String sql) {
+        return CAST_LIST
+                .matcher(sql)
+                .replaceAll(list ->
+                        terms(sql).stream().anyMatch(term -> term.first().start() == list.start()) ? "$1 ($2)" : "$0");
     }
 
     /** Rewrites the name after each REFERENCES. Strings and comments stay as they are. */

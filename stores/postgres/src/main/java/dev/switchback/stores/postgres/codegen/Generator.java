@@ -148,10 +148,8 @@ public record Generator(Blueprint blueprint) {
             String name = "switchback_late_check_" + check.number();
             all.add(ofTables.afterEachRow(check.table(), name, "INSERT OR UPDATE", check.call()));
         }
-        for (KeyAction action : KeyAction.of(blueprint)) {
-            String name = "0_switchback_action_" + action.number();
-            all.add(ofTables.afterEachRow(action.parent(), name, "UPDATE OR DELETE", action.call()));
-        }
+        SqlTemplate template = blueprint.template();
+        KeyAction.of(blueprint).forEach(action -> all.add(action.triggers(template, blueprint.isOfAGroup())));
         return new UntriggeredWrites(blueprint)
                 .around(String.join("\n", all)
                         + Partitions.of(blueprint.template(), blueprint.tableNames())

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
 import java.util.Set;
 
 /** Keys are hashed and sent as UTF-8, so one with a byte that is no character would stop a move's copy. */
@@ -18,12 +19,15 @@ final class KeyBytes {
 
     private KeyBytes() {}
 
-    static void requireUnicode(Session session, MappedTable root) {
+    static void requireUnicode(Session session, List<MappedTable> roots) {
         String encoding = DatabaseTraits.read(session).encoding();
-        if (encoding.equals("UTF8")) {
-            return;
+        if (!encoding.equals("UTF8")) {
+            session.begin("READ ONLY");
+            roots.forEach(root -> search(session, root, encoding));
         }
-        session.begin("READ ONLY");
+    }
+
+    private static void search(Session session, MappedTable root, String encoding) {
         Refusals refusals = new Refusals();
         for (Column column : root.table().columns()) {
             if (!root.key().contains(column.name()) || ALWAYS_ASCII.contains(Keys.valueTypeOf(column))) {

@@ -35,7 +35,7 @@ public record LaterRelease(int number, Set<String> keywords) {
         }
         Set<String> fresh = new HashSet<>(keywords);
         fresh.removeAll(old.keywords());
-        return fresh.isEmpty() ? cargo : cargo.rewritten(sql -> SqlText.quoting(sql, fresh));
+        return cargo.rewritten(sql -> SqlText.keepingLists(SqlText.quoting(sql, fresh)));
     }
 
     private void requireOwnSearchPaths(SchemaExport cargo, Definitions definitions, Refusals refusals) {

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -28,10 +27,7 @@ public record LookAhead(Inspector inspector, Misfits.OfPlan question) {
 
     public Misfits run() {
         if (question.plan().layout().holdsAGroup()) {
-            throw ProblemException.refused(
-                    "not_supported",
-                    "a group's tables move as they are, so there is no mapping to try",
-                    "run plan, and then start");
+            return new Misfits(List.of(), null, "a group's tables move as they are, so no record was tried");
         }
         Orphans orphans = new Orphans(
                 question.plan(), System.nanoTime() + question.lookAhead().toNanos());

@@ -141,7 +141,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Origin origin = groundwork.origins().getFirst();
         Remarks remarks = groundwork.remarks();
         inspector.onEveryShard(store, (session, shard) -> {
-            origin.mapping().roots().forEach(root -> KeyBytes.requireUnicode(session, root));
+            KeyBytes.requireUnicode(session, origin.mapping().roots());
             return shard;
         });
         List<Origin.Sample> samples = request.layout().holdsAGroup() ? List.of() : samples(slicing, origin);

@@ -106,6 +106,8 @@ record NewShardRehearsal(
         Map<String, List<String>> recordKeys = new LinkedHashMap<>();
         List<String> additions = new ArrayList<>();
         if (next.holdsAGroup()) {
+            // The catalog's statistics are those of an empty database.
+            session.execute("SET LOCAL enable_seqscan = off");
             requireNoOtherTables(new Group(next), refusals);
             origin.mapping().tableNames().forEach(table -> recordKeys.put(table, List.of()));
         }
@@ -128,8 +130,10 @@ record NewShardRehearsal(
         TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
         List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
-        blocks.forEach(block -> new SequenceUses(session, refusals)
-                .requireRoom(block.name(), block.options().max(), planned::containsKey));
+        if (!planned.isEmpty()) {
+            blocks.forEach(block -> new SequenceUses(session, refusals)
+                    .requireRoom(block.name(), block.options().max(), planned::containsKey));
+        }
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);
         Safeguards.of(session, origin.mapping(), origin.doomed(), planned.keySet())

@@ -235,7 +235,7 @@ record Origin(
         Predicate<String> moves = name -> moved.contains(name)
                 || cargo.objects().stream().anyMatch(each -> each.identity().equals(name));
         SequenceUses uses = new SequenceUses(session, new Refusals());
-        states.forEach(state -> uses.requireRoomEverywhere(state, moves));
+        uses.requireRoomEverywhere(states, moves);
         uses.requireStaying(old.root().table().schema(), moves);
         uses.refusals().throwIfAny();
         return states;

@@ -21,19 +21,24 @@ record SequenceUses(Session session, Refusals refusals) {
     /** Something that does more with a sequence's values than store them. The {@code holder} is its table, or itself. */
     private record Use(String holder, String label) {}
 
+    /** Code that has no room for numbers from {@code tooWide} up. */
+    private record Width(String label, long tooWide) {}
+
     /** Before the block is chosen, so a limit of the sequence's own will do too. */
     void requireRoom(String sequence, long max, Predicate<String> moves) {
         require(sequence, max, () -> computed(sequence, moves), limiting(sequence));
     }
 
     /** In the old store, where the values also reach what stays. */
-    void requireRoomEverywhere(SequenceState state, Predicate<String> moves) {
-        String sequence = state.name();
-        require(
-                sequence,
+    void requireRoomEverywhere(List<SequenceState> states, Predicate<String> moves) {
+        List<Width> widths = states.isEmpty()
+                ? List.of()
+                : session.records(new SqlTemplate().render("plan/sequences#fixed_widths"), Width.class);
+        states.forEach(state -> require(
+                state.name(),
                 state.options().max(),
-                () -> Stream.concat(computed(sequence, moves), fixedWidths(state)),
-                limiting(sequence));
+                () -> Stream.concat(computed(state.name(), moves), outgrownByTheBlock(state, widths)),
+                limiting(state.name())));
     }
 
     void requireRoomInBlock(String sequence, long max, Predicate<String> hasChanged) {
@@ -45,11 +50,12 @@ record SequenceUses(Session session, Refusals refusals) {
     }
 
     /** Code that is known to work on some sequence's values is left to that sequence's own uses. */
-    private Stream<String> fixedWidths(SequenceState state) {
-        List<String> cuts = new ArrayList<>(session.texts(
-                new SqlTemplate().render("plan/sequences#fixed_widths"),
-                state.next(),
-                SequenceBlock.latestStart(state)));
+    private Stream<String> outgrownByTheBlock(SequenceState state, List<Width> widths) {
+        List<String> cuts = new ArrayList<>(widths.stream()
+                .filter(width -> width.tooWide() > state.next() && width.tooWide() <= SequenceBlock.latestStart(state))
+                .map(Width::label)
+                .distinct()
+                .toList());
         if (cuts.isEmpty()) {
             return Stream.empty();
         }

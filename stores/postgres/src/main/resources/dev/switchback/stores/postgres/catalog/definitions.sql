@@ -29,8 +29,13 @@ SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = 'hex'; SET LOCAL stan
 -- 'sql' is null for a kind of object that cannot be carried over. 'part_of' is what makes this object, if it is not made alone.
 WITH o AS (SELECT ?::regclass::oid AS class, ?::bigint::oid AS id),
 kept_column AS (
+  -- Of the object, or of the table whose identity it is.
   SELECT a.* FROM pg_attribute a
-  WHERE a.attrelid = ANY (ARRAY(SELECT coalesce(relid, t) FROM unnest(?::text[]::regclass[]) t LEFT JOIN pg_partition_tree(t) ON true)) AND a.attnum > 0 AND NOT a.attisdropped
+  WHERE a.attrelid = ANY (ARRAY(
+      SELECT id FROM (SELECT id FROM o UNION SELECT refobjid FROM o, pg_depend
+                      WHERE (classid, objid, deptype) = (o.class, o.id, 'i')) near
+      WHERE ARRAY[id, pg_partition_root(id)] && ?::text::oid[]))
+    AND a.attnum > 0 AND NOT a.attisdropped
     AND NOT EXISTS (SELECT FROM json_to_recordset(?::json) p("table" text, "column" text) WHERE to_regclass(p.table) = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND p.column = a.attname)),
 own_type AS (SELECT t.* FROM o, pg_type t WHERE (t.tableoid, t.oid) = (o.class, o.id)),
 own_class AS (SELECT c.* FROM o, pg_class c WHERE (c.tableoid, c.oid) = (o.class, o.id)),

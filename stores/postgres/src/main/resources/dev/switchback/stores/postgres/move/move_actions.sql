@@ -39,8 +39,7 @@ CREATE FUNCTION ${code}.act_${number}(_event text, OLD record, NEW record) RETUR
 BEGIN
   IF _event = 'DELETE' THEN
     ${onDelete};
-  -- As the server does, it takes another spelling of the same value for a change.
-  ELSIF record_image_ne(ROW(${oldValues}), ROW(${newValues})) THEN
+  ELSE
     ${onUpdate};
   END IF;
   IF FOUND THEN
@@ -50,9 +49,14 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.${function} RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $switchback$
 DECLARE
-  _outer text := coalesce(current_setting(${acting}, true), '');
-  _nested boolean := ${code}.is_acting();
+  _outer text;
+  _nested boolean;
 BEGIN
+  IF TG_OP = 'UPDATE' AND NOT ${keyChanged} THEN
+    RETURN NULL;
+  END IF;
+  _outer := coalesce(current_setting(${acting}, true), '');
+  _nested := ${code}.is_acting();
   -- The other store sends what its own action did. An amendment has dropped the key, or made it here.
   IF ${code}.keys_being_put() IS NOT NULL OR current_setting('session_replication_role') = 'replica'
      OR EXISTS (SELECT FROM ${code}.carried c WHERE (c.holder, c.kind, c.name) = (${holder}, 'constraint', ${keyName})) THEN
@@ -72,6 +76,10 @@ BEGIN
   PERFORM set_config(${acting}, _outer, true);
   RETURN NULL;
 END $switchback$;
+
+-- name: key_changed
+-- As the server does, it takes another spelling of the same value for a change.
+record_image_ne(ROW(${oldValues}), ROW(${newValues}))
 
 -- name: delete
 DELETE FROM ${child} t WHERE (${columns}) = (${oldValues})

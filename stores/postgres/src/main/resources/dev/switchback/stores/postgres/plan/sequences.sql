@@ -20,7 +20,8 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend
            LATERAL (SELECT CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) END) printed(expression)
       UNION ALL
       SELECT c.oid, g.tgrelid, field.attnum, true, 'nextval()'
-      FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
+      FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval'
+                                        AND g.tgname NOT LIKE '%switchback\_%',
            regexp_matches(p.prosrc, ${assignment}, 'g') m, parse_ident(coalesce(m[2], m[3])) named,
            pg_attribute field, pg_class c
       WHERE (field.attrelid, field.attname) = (g.tgrelid, (parse_ident(coalesce(m[1], m[4])))[1])
@@ -104,10 +105,11 @@ FROM found, pg_identify_object(class, id, part) named,
 ORDER BY 1, 2
 
 -- name: fixed_widths
--- All code in the database that gives some number a width which this sequence has not outgrown, and its block would.
+-- All code in the database that gives some number a width.
 -- The value is not followed there, since it can come by any way, also through the application.
 WITH code(class, id, part, text) AS (
-  SELECT tableoid, oid, 0, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384
+  SELECT tableoid, oid, 0, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
+  WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback'
   UNION ALL
   SELECT 'pg_class'::regclass, adrelid, adnum, pg_get_expr(adbin, adrelid)
   FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> ''
@@ -121,9 +123,8 @@ cuts AS MATERIALIZED (
             | '(0+)'(?:::text)?\s*\|\|
             | (?:% | \mmod\s*\((?:[^;(),] | \([^;()]*\))*,) \s*\(?1(0+)\M$re$, 'g') m
   WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e')))
-SELECT DISTINCT named.identity
-FROM cuts, pg_identify_object(class, id, part) named, (SELECT ?::numeric, ?::numeric) sequence(top, block)
-WHERE digits >= 4 AND 10::numeric ^ least(digits, 20) BETWEEN top + 1 AND block AND named.schema !~ '^switchback'
+SELECT DISTINCT named.identity AS label, (10::numeric ^ digits)::bigint AS too_wide
+FROM cuts, pg_identify_object(class, id, part) named WHERE digits BETWEEN 4 AND 18 AND named.schema !~ '^switchback'
 ORDER BY 1
 
 -- name: all

@@ -161,7 +161,8 @@ ORDER BY 1
 -- What a table has that only makes sense on its own server.
 WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass)
 SELECT format('the place of %s in the tablespace %I', c.oid::regclass, s.spcname)
-FROM t, pg_class c JOIN pg_tablespace s ON s.oid = c.reltablespace WHERE c.oid = t.oid OR c.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = t.oid)
+FROM t, pg_class c JOIN pg_tablespace s ON s.oid = c.reltablespace
+WHERE c.oid = ANY (t.oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = t.oid))
 UNION SELECT format('the place of %s in the publication %I', t.oid::regclass, p.pubname)
 FROM t, pg_publication_tables p WHERE (p.schemaname, p.tablename) = ((SELECT nspname FROM pg_namespace WHERE oid = t.relnamespace), t.relname)
 UNION SELECT format('the %s security label of %s', l.provider, t.oid::regclass) FROM t JOIN pg_seclabel l ON (l.classoid, l.objoid) = ('pg_class'::regclass, t.oid)

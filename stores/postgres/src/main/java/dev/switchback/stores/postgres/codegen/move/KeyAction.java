@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.codegen.move;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.Triggers;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -48,15 +49,29 @@ public record KeyAction(int number, MappedTable parent, MatchResult key) {
         return all;
     }
 
-    public String call() {
+    /** A session keeps 60 kB for each trigger function that it has called, and a group may have hundreds of keys. */
+    public String triggers(SqlTemplate base, boolean ofAGroup) {
+        SqlTemplate template = withValues(base).with("table", parent.name());
+        String name = "0_switchback_action_" + number;
+        String mayAct = ofAGroup ? template.get("keyChanged") : "true";
+        return Triggers.create(template, name, "AFTER DELETE", Triggers.ROW, "true", call())
+                + Triggers.create(template, name + "_update", "AFTER UPDATE", Triggers.ROW, mayAct, call());
+    }
+
+    private SqlTemplate withValues(SqlTemplate base) {
+        SqlTemplate template = base.with("oldValues", Sql.list(names("referenced"), name -> "OLD." + name))
+                .with("newValues", Sql.list(names("referenced"), name -> "NEW." + name));
+        return template.with("keyChanged", template.render("move/move_actions#key_changed"));
+    }
+
+    private String call() {
         return "action_" + number + "()";
     }
 
     String function(SqlTemplate base) {
-        SqlTemplate template = base.with("child", key.group("child"))
-                .with("columns", Sql.list(names("columns"), name -> "t." + name))
-                .with("oldValues", Sql.list(names("referenced"), name -> "OLD." + name))
-                .with("newValues", Sql.list(names("referenced"), name -> "NEW." + name));
+        SqlTemplate template = withValues(base)
+                .with("child", key.group("child"))
+                .with("columns", Sql.list(names("columns"), name -> "t." + name));
         String onDelete = key.group("delete");
         return template.with("function", call())
                 .with("number", number)
