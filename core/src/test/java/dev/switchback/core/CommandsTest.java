@@ -16,6 +16,7 @@ import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.state.AuditLog;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -158,6 +159,21 @@ class CommandsTest {
         assertThat(scenario.reply(cancelling).changed()).isFalse();
         assertThat(scenario.run(ROLLBACK_ALL).orders().migration().cancelBlockers())
                 .isFalse();
+    }
+
+    @Test
+    void andLastsOrCanBeGivenWhileARollbackHasYetToRename() {
+        Scenario scenario = Scenario.approved();
+        scenario.shards.get(1).contractBlockers = List.of(Blocker.of(Blocker.RENAMING, "SQL still uses the new t", ""));
+        scenario.run(new Command.Rollback(SPLIT, false, false, false, false, false))
+                .settle();
+
+        scenario.run(new Command.Rollback(SPLIT, false, false, true, false, false))
+                .settle();
+        assertThat(scenario.orders().allowCancelling()).isTrue();
+
+        scenario.shards.get(1).contractBlockers = List.of();
+        assertThat(scenario.settle().orders().allowCancelling()).isFalse();
     }
 
     @Test

@@ -15,6 +15,9 @@ public record Blocker(String code, String message, List<String> keys, String nex
     /** A store has been through a step that the controllers know nothing of. */
     public static final String LOG_BEHIND = "log_behind";
 
+    /** Tables that share a name have yet to swap it. */
+    public static final String RENAMING = "renaming";
+
     public static Blocker of(String code, String message, String next) {
         return new Blocker(code, message, List.of(), next);
     }

@@ -209,9 +209,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     /** A rollback is done before the names are back, so this tells of them for as long as they are not. */
     private static Optional<Blocker> withNames(Optional<Look> look, Optional<Blocker> trouble) {
         return look.map(Look::namesDue)
-                .map(names -> trouble.map(
-                                cause -> Blocker.of(cause.code(), names + ": " + cause.message(), cause.next()))
-                        .orElseGet(() -> Blocker.of("renaming", names, "wait for the tables to swap their names")))
+                .map(names -> trouble.map(cause ->
+                                Blocker.of(cause.code(), names.message() + ": " + cause.message(), cause.next()))
+                        .orElseGet(() -> names))
                 .or(() -> trouble);
     }
 

@@ -134,7 +134,7 @@ public final class Handoffs {
         }
         int cutOver = dataset.slicesIntendedFor(flagged.layoutId());
         if (cutOver == 0 && !closing) {
-            boolean nothingToCancel = dataset.everyShardReported();
+            boolean nothingToCancel = dataset.everyShardReported() && !dataset.isRenaming();
             return withoutHandoff(
                     draft,
                     dataset,

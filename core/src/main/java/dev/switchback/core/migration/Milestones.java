@@ -53,6 +53,8 @@ final class Milestones {
                 noteProgress(draft, Subject.of(before), Subject.of(dataset), migration.name(), migration.verifyRound());
                 if (reported) {
                     finishHandoff(draft, dataset);
+                }
+                if (reported && !dataset.isRenaming()) {
                     stopCancelling(draft, draft.state().dataset(dataset.name()).running());
                 }
             }

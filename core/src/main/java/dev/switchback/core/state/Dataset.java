@@ -1,5 +1,6 @@
 package dev.switchback.core.state;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,15 @@ public record Dataset(
     /** Whether every shard has reported its latest intent. */
     public boolean everyShardReported() {
         return shards.stream().allMatch(ShardRecord::reported);
+    }
+
+    /** Whether some shard has reported a rollback, and waits for a lock to give the old tables their names. */
+    public boolean isRenaming() {
+        return shards.stream()
+                .flatMap(shard -> Stream.ofNullable(shard.seen().facts()))
+                .flatMap(facts -> Stream.ofNullable(facts.mirror()))
+                .flatMap(mirror -> mirror.contractBlockers().stream())
+                .anyMatch(blocker -> blocker.code().equals(Blocker.RENAMING));
     }
 
     public List<String> namesOf(Predicate<ShardRecord> chosen) {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public record Look(
         long copiedRecords,
         long verifiedRecords,
         Duration replicaLag,
-        @Nullable String namesDue,
+        @Nullable Blocker namesDue,
         boolean keysUnproven) {
 
     /** Of a shard on which no table takes another's name. */

@@ -92,7 +92,7 @@ class NameSwapTest {
             ShardOrders ordered = rig.orders().shards().getFirst();
             assertThat(rig.look().facts().epoch()).isEqualTo(ordered.epoch());
             assertThat(rig.look().facts().routes()).isEqualTo(ordered.routes());
-            assertThat(rig.look().namesDue()).isEqualTo("SQL still uses the new public.orders");
+            assertThat(rig.look().namesDue().message()).isEqualTo("SQL still uses the new public.orders");
             rig.put("3", "{\"total\": 30}");
             assertThatThrownBy(() -> rig.database.write("UPDATE orders SET total = 2 ^ 40"))
                     .hasMessageContaining("does not fit");
@@ -233,6 +233,24 @@ class NameSwapTest {
         assertThat(rig.rollBack().database.texts("SELECT id FROM ONLY orders ORDER BY id"))
                 .containsExactly("1", "2", "4", "50");
         assertThat(rig.discard().database.schema()).isEqualTo(before);
+    }
+
+    @Test
+    void theOldTableKeepsWhatThePlanNormalizes() throws SQLException {
+        rig.database.write("UPDATE orders SET total = NULL WHERE id = 2");
+        rig.migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                {"keep": ["notes"], "create": "CREATE TABLE orders (LIKE orders INCLUDING ALL, CHECK (total IS NOT NULL))",
+                 "tables": {"orders": {"record_key": ["id"], "rows": "SELECT id, coalesce(total, 0) AS total, edits FROM record"}},
+                 "record": "SELECT id, total, edits FROM orders",
+                 "normalize": "SELECT id, coalesce(total, 0) AS total, edits, notes FROM record"}""")));
+        String totals = "SELECT total FROM orders ORDER BY id";
+        assertThat(rig.database.texts(totals)).containsExactly("10", "0");
+        assertThat(rig.verify().mirror().faults()).isEmpty();
+        assertThat(rig.rollBack().database.texts(totals)).containsExactly("10", null);
+
+        rig.cutOver().database.alter("""
+                ALTER TABLE switchbacknew_things.orders DISABLE TRIGGER USER; UPDATE switchbacknew_things.orders SET total = 10""");
+        assertThat(rig.verify().faultyKeys("differences")).containsExactly("2");
     }
 
     @Test

@@ -138,12 +138,12 @@ public record Expansion(
                 staging.replacements().stream()
                         .map(each -> Conversions.noted(session, each, plan.create()))
                         .toList(),
-                !staging.replacements().isEmpty() && canRunBackwards(plan, doomed) ? Handover.NOT_YET : null);
+                !staging.replacements().isEmpty() && canRunBackwards(doomed) ? Handover.NOT_YET : null);
     }
 
-    /** Only whole tables can be mirrored to, and a record that was normalized would not give the old rows again. */
-    private static boolean canRunBackwards(Plan plan, List<DropTarget> doomed) {
-        return plan.normalize() == null && doomed.stream().allMatch(each -> each.column() == null);
+    /** The layout that waits can have whole tables to itself, but no columns of a shared one. */
+    private static boolean canRunBackwards(List<DropTarget> doomed) {
+        return doomed.stream().allMatch(each -> each.column() == null);
     }
 
     /** Runs SQL that may only add objects. */

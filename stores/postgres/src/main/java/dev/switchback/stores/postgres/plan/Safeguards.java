@@ -55,6 +55,6 @@ record Safeguards(Session session, List<Table> giving, Collection<String> newTab
                                 "doubled_trigger",
                                 pair
                                         + ", so its work would be done twice for each write, and again for each copied row",
-                                "give the new table the old one's name, and contract carries the trigger over; or create it disabled, and enable it at contract"));
+                                "give the new table the old one's name, and cutover carries the trigger over; or create it disabled, and enable it at contract"));
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -33,8 +34,8 @@ public final class FeedSources {
             return "";
         }
         FeedFormat.upgrade(session, datasetShard);
-        boolean alike = next.normalize() == null
-                && (expansion.swapped() || furtherTablesShowAlike(session, installed, expansion));
+        boolean alike = expansion.swapped()
+                || (next.normalize() == null && furtherTablesShowAlike(session, installed, expansion));
         return "\n"
                 + datasetShard
                         .names()
@@ -45,12 +46,13 @@ public final class FeedSources {
     }
 
     /** The same for a swap of names, with which the records take the other tables' types. */
-    static String atSwap(Session session, DatasetShard datasetShard, Installed installed, Expansion expansion) {
+    static String atSwap(
+            Session session, DatasetShard datasetShard, Installed installed, Expansion expansion, Plan plan) {
         if (!FeedFormat.exists(session, datasetShard.names())) {
             return "";
         }
         FeedFormat.upgrade(session, datasetShard);
-        return furtherTablesShowAlike(session, installed, expansion)
+        return plan.normalize() == null && furtherTablesShowAlike(session, installed, expansion)
                 ? ""
                 : datasetShard.names().template().render("index/feed_sources#at_swap");
     }

@@ -99,6 +99,7 @@ public record Looker(DatasetShard datasetShard) {
             // Facts would have recovered controllers finish the contract.
             stamp.requireNotAheadOf(amendment);
         }
+        Optional<Blocker> namesDue = NameSwap.due(installed, seen.routes());
         MirrorFacts mirror = installed.mirror() == null
                 ? null
                 : new MirrorFacts(
@@ -125,9 +126,11 @@ public record Looker(DatasetShard datasetShard) {
                                 .map(fault -> UntriggeredWrites.advise(session, datasetShard.names(), fault))
                                 .map(fault -> PinnedViews.advise(session, datasetShard.names(), fault))
                                 .toList(),
-                        seen.open() && migration != null
-                                ? contractBlockers(session, seen, migration.plan())
-                                : List.of(),
+                        installed.swapped() && namesDue.isPresent()
+                                ? List.of(namesDue.get())
+                                : seen.open() && migration != null
+                                        ? contractBlockers(session, seen, migration.plan())
+                                        : List.of(),
                         cutoverBlockers(session, seen),
                         seen.open()
                                         && migration != null
@@ -173,7 +176,7 @@ public record Looker(DatasetShard datasetShard) {
                 seen.copiedRecords(),
                 migration != null && seen.round() == migration.verifyRound() ? seen.verifiedRecords() : 0,
                 Duration.ofMillis(seen.replicaLagMillis()),
-                NameSwap.due(installed, seen.routes()).orElse(null),
+                namesDue.orElse(null),
                 seen.built() && UnvalidatedKeys.exist(session, datasetShard.names())));
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -44,7 +45,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
     private record Standing(boolean verified, boolean settled) {}
 
     /** Where the names are, if they should be elsewhere. */
-    static Optional<String> due(Installed installed, List<Route> routes) {
+    static Optional<Blocker> due(Installed installed, List<Route> routes) {
         Expansion expansion = installed.expansion();
         if (expansion == null
                 || expansion.handover() == null
@@ -52,8 +53,11 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                         == routes.stream().allMatch(route -> route.authority().equals(expansion.layout()))) {
             return Optional.empty();
         }
-        return Optional.of("SQL still uses the " + (expansion.swapped() ? "new " : "old ")
-                + Sql.list(expansion.replacements(), Replacement::table));
+        return Optional.of(Blocker.of(
+                Blocker.RENAMING,
+                "SQL still uses the " + (expansion.swapped() ? "new " : "old ")
+                        + Sql.list(expansion.replacements(), Replacement::table),
+                "wait for the tables to swap their names"));
     }
 
     boolean isDue(Installed installed) {
@@ -93,7 +97,8 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         // Planned now, so that the application does not wait for that.
         session.execute(stamp.statements(names) + template().fill("SELECT count(*) FROM ${code}.facts()"));
         boolean sameRecords = FeedSources.showAlike(session, expansion.replacements());
-        String tellIndexes = FeedSources.atSwap(session, datasetShard, installed, expansion);
+        String tellIndexes = FeedSources.atSwap(
+                session, datasetShard, installed, expansion, migration().plan());
 
         SqlTemplate template = ofSwap(session, expansion, blueprint).with("amendment", stamp.amendment());
         TableSwapCheck marked = TableSwapCheck.of(session, expansion.replacements(), expansion);

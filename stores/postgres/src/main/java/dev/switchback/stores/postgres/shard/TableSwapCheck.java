@@ -204,7 +204,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
         if (!atCutover) {
             remarks.warn(
                     "late_swap",
-                    "a plan that normalizes records or drops a kept table's columns swaps the names only at contract, so SQL cannot try the new tables while there is a way back",
+                    "a plan that also drops a kept table's columns swaps the names only at contract, so SQL cannot try the new tables while there is a way back",
                     "make that change in a migration of its own");
         }
         for (Replacement each : tableSwap.replacements()) {

@@ -132,7 +132,7 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
                                         table.field(), List.of(table), "a write to " + field + ", which it copies")));
     }
 
-    /** Until contract, the name of a table that is replaced means the old one. */
+    /** A trigger cannot mean a waiting table, whose name is another's. */
     private List<MappedTable> namedAnew() {
         return blueprint.newTables().stream()
                 .filter(table ->

@@ -43,6 +43,10 @@ DECLARE
   _kind text;
 BEGIN
   SELECT string_agg(DISTINCT kind, ', ') INTO _kind FROM ${code}.drift(ARRAY[k], _records);
+  -- The old tables keep their rows as they were before the plan normalized them.
+  IF ${swapped} AND _kind IS NOT NULL AND (_records[1]).${firstKeyField} IS NOT NULL THEN
+    _kind := CASE WHEN ${code}.same(_records[1], (${code}.load_new(ARRAY[k]))[1]) IS NOT TRUE THEN _kind END;
+  END IF;
   IF _kind IS NULL AND NOT _misfit THEN
     PERFORM ${code}.require_round_trip(ARRAY[k], _records);
   END IF;
