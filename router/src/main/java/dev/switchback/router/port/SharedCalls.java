@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets sessions that ask the same share one call. Each is answered by a call that began after it asked. */
 final class SharedCalls<T> {
-    /** With only one, most callers would wait out two calls. */
+    /** Whoever finds them all taken misses the agent's next round too, which begins before one of them is back. */
     private static final int UNDER_WAY = 3;
 
     private final Map<Object, Line<T>> lines = new HashMap<>();

@@ -41,6 +41,9 @@ final class Opening {
             server.run(Slot.LATCH, "SET CONSTRAINTS " + entry.latch() + " IMMEDIATE")
                     .onFailure(failed);
         }
+        if (entry.mode() == Entry.Mode.NEW) {
+            server.run(Slot.AT_GATE, "SET LOCAL switchback.at_gate = on").onFailure(failed);
+        }
         if (letsGo && entry.mode() == Entry.Mode.ALONE) {
             server.run("SELECT").onFailure(failed);
         }

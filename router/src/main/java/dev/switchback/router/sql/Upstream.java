@@ -41,6 +41,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         BEGIN,
         GATE,
         LATCH,
+        AT_GATE,
         UNSETTLED,
         CONSTRAINTS,
         SEAL,

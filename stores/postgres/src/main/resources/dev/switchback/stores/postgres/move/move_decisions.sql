@@ -47,14 +47,10 @@ BEGIN
   RETURN _refusal;
 END $switchback$;
 
--- The commit point. A parcel is sent only once, so any error is a final no. No transaction in the new store sees
--- another's write before that has landed, so parcels need no order, and each lands beside the others.
-CREATE FUNCTION ${code}.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS ${code}.refusal
+CREATE FUNCTION ${code}.store_sealed(_link integer, _parcel ${code}.parcel, _written_steps text) RETURNS ${code}.refusal
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
 DECLARE
-  _cut integer := position('\x00'::bytea IN _sealed);
-  _parcel ${code}.parcel := convert_from(substr(_sealed, 1, _cut - 1), getdatabaseencoding())::${code}.parcel;
-  _steps ${code}.step[] := nullif(convert_from(substr(_sealed, _cut + 1), getdatabaseencoding()), '');
+  _steps ${code}.step[] := nullif(_written_steps, '');
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
   _items ${code}.item[] := ${code}.unpack(_parcel);
   _refusal ${code}.refusal;
@@ -77,8 +73,32 @@ BEGIN
   IF ${hasSequences} THEN
     _ignored := ${code}.note_sequences_ahead(_link, _parcel.sequences::bigint[]);
   END IF;
+  RETURN NULL;
+END $switchback$;
+
+-- The commit point. A parcel is sent only once, so any error is a final no. No transaction in the new store sees
+-- another's write before that has landed, so parcels need no order, and each lands beside the others.
+CREATE FUNCTION ${code}.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS ${code}.refusal
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _cut integer := position(pg_catalog.decode('00', 'hex') IN _sealed);
+  _parcel ${code}.parcel := pg_catalog.convert_from(
+    substring(_sealed FROM 0 FOR _cut), pg_catalog.getdatabaseencoding())::${code}.parcel;
+  _steps pg_catalog.text := pg_catalog.convert_from(
+    substring(_sealed FROM _cut OPERATOR(pg_catalog.+) 1), pg_catalog.getdatabaseencoding());
+  _refusal ${code}.refusal;
+  _ignored pg_catalog.text;
+BEGIN
+  IF (CASE WHEN _parcel.units IS NULL THEN ${landLone} END) IS NOT TRUE THEN
+    _refusal := ${code}.store_sealed(_link, _parcel, _steps);
+    IF _refusal.reason IS NOT NULL THEN
+      RETURN _refusal;
+    END IF;
+  END IF;
+  _ignored := pg_catalog.set_config('lock_timeout', '500ms', true);
   INSERT INTO ${move}.decisions
-  VALUES (_link, _run, _xid, currval(${placesName}), coalesce(current_setting(${reached}, true), '') <> '')
+  VALUES (_link, _run, _xid, pg_catalog.currval(${placesName}),
+          (pg_catalog.current_setting(${reached}, true) OPERATOR(pg_catalog.<>) '') IS TRUE)
   ON CONFLICT DO NOTHING;
   IF NOT FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the transaction has been given up';

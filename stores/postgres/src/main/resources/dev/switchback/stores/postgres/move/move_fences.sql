@@ -241,9 +241,9 @@ END $switchback$;
 -- A reader must not: the lock would give it a transaction id, and it would be settled as a writer, whatever it had seen.
 CREATE FUNCTION ${code}.enter_slices(_writing boolean, _slices integer[]) RETURNS ${move}.fences[] LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${fenceLock});
   _open ${move}.fences[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
   IF _writing AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM FROM ${move}.fences WHERE slice = ANY (_slices) FOR SHARE;
   END IF;

@@ -93,16 +93,19 @@ END $switchback$;
 
 -- No UPDATE can swap unique values or set an identity column, so with _replace the rows go first. _cascades says when a delete action in
 -- another table stands: 'always', 'never', or 'alone', which is if nothing was inserted, for a delete may be half of a changed key.
-CREATE FUNCTION ${code}.store_watched(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- _tables are those of the records, or null if no other table is tied to them.
+CREATE FUNCTION ${code}.store_watched(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text,
+                                      _tables regclass[])
+RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _tables regclass[] := ${tablesOfKeys};
-  _before ${code}.tie[] := ${code}.ties(_tables);
+  _before ${code}.tie[] := CASE WHEN _tables IS NOT NULL THEN ${code}.ties(_tables) END;
+  _ignored text := concat(CASE WHEN _replace THEN ${code}.store_exactly(_keys, '{}') END,
+                          ${code}.store_exactly(_keys, _records));
   _tie text;
 BEGIN
-  IF _replace THEN
-    PERFORM ${code}.store_exactly(_keys, '{}');
+  IF _tables IS NULL THEN
+    RETURN;
   END IF;
-  PERFORM ${code}.store_exactly(_keys, _records);
   SELECT label INTO _tie FROM ${code}.written_since(_before, _tables)
   WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
   IF FOUND THEN
@@ -117,32 +120,41 @@ RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _step record;
-  _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
-  _deletes numeric := CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END;
+  _rekeyed boolean := false;
+  _mapped boolean;
+  _deletes numeric;
+  _tied regclass[] := ${tablesOfKeys};
   _ignored text;
 BEGIN
+  _tied := CASE WHEN ${code}.ties(_tied) <> '{}' THEN _tied END;
+  IF _steps IS NOT NULL THEN
+    SELECT bool_or(rekeyed), bool_or(step = -2) INTO _rekeyed, _mapped FROM unnest(_steps);
+    _deletes := CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END;
+  END IF;
   SET CONSTRAINTS ALL DEFERRED;
   _ignored := set_config(${keysBeingPut}, _keys::text, true);
-  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -2) END) THEN
-    _ignored := ${code}.store_mapped_steps(_steps);
-    _steps := NULL;
+  IF _mapped THEN
+    _ignored := ${code}.store_mapped_steps(_steps, _tied);
+  ELSIF _steps IS NOT NULL THEN
+    FOR _step IN
+      SELECT array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records, bool_or(rekeyed) AS rekeyed
+      FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step
+    LOOP
+      _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
+      _ignored := ${code}.store_watched(_step.keys, _step.records, _replace,
+        CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END, _tied);
+    END LOOP;
   END IF;
-  FOR _step IN SELECT array_agg(key) AS keys, array_agg(${code}.record_of(record)) AS records,
-    bool_or(rekeyed) AS rekeyed
-               FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
-    _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
-    PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
-  END LOOP;
   -- A row of a table that the old store lacks may have another key here.
   _ignored := set_config(${updated}, CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND ${mapsTables} THEN 'rows' ELSE '' END, true);
-  PERFORM ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  _ignored := ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END, _tied);
   _ignored := set_config(${updated}, '', true);
   IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
   _ignored := set_config(${keysBeingPut}, '', true);
-  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
+  _ignored := ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
 END $switchback$;
 
 -- Whether put might succeed with _replace, after this error.

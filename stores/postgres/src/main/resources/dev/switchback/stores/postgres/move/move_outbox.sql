@@ -68,6 +68,8 @@ DECLARE
   _being_put text := ${code}.keys_being_put();
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
   _together CONSTANT boolean := true;
+  _slices integer[];
+  _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
     IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
@@ -75,20 +77,32 @@ BEGIN
     END IF;
     RETURN;
   END IF;
-  _open := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
-  PERFORM ${code}.admit_writer(_open);
-  IF _wrapped NOT IN ('', 'all') AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
-  ELSIF ${isOld} AND _wrapped <> '' AND ${code}.is_agent() THEN
+  IF cardinality(_keys) = 1 THEN
+    DECLARE
+      k ${code}.key := _keys[1];
+    BEGIN
+      _slices := ARRAY[${sliceOfK}];
+    END;
+  ELSE
+    _slices := ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k);
+  END IF;
+  _open := ${code}.enter_slices(true, _slices);
+  _ignored := ${code}.admit_writer(_open);
+  IF _wrapped NOT IN ('', 'all') THEN
+    IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
+      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
+    END IF;
+  END IF;
+  IF ${isOld} AND _wrapped <> '' AND ${code}.is_agent() THEN
     -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
     IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
       RAISE INFO SQLSTATE '${wroteMore}' USING MESSAGE = 'switchback: the transaction has written a further record';
     END IF;
     PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
-  PERFORM ${code}.bump(_keys, 1), ${code}.forget_added(_keys), set_config('switchback.captured', 'on', true);
+  _ignored := concat(${code}.bump(_keys, 1), ${code}.forget_added(_keys), set_config('switchback.captured', 'on', true));
   IF NOT ${isOld} THEN
-    PERFORM ${code}.hold_written(_keys);
+    _ignored := ${code}.hold_written(_keys);
     RETURN;
   END IF;
   IF ${manySoFar} AND current_setting(${landing}, true) IS DISTINCT FROM 'on' THEN

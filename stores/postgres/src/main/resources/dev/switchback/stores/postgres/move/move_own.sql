@@ -1,5 +1,5 @@
--- The short way of a lone write in the old store: it packs its own parcel, and the new one stores that record. Each
--- step only ever declines, having changed nothing, and the entry in the outbox then goes the way of move_outbox.sql,
+-- The short way of a lone write: it packs its own parcel, and the other store takes that record. Each step only ever
+-- declines, having changed nothing, and the write then goes the way of move_outbox.sql or move_decisions.sql,
 -- which has the last word on everything unusual.
 
 -- name: functions
@@ -23,6 +23,17 @@ BEGIN
   _written := _record;
   RETURN CASE WHEN coalesce(octet_length(_written), 0) <= ${ownBytes}
     THEN ARRAY[k::text, _written, ${code}.amendment()::text, CASE WHEN ${hasSequences} THEN ${code}.sequences()::text END] END;
+END $switchback$;
+
+-- In the new store: what pack would make of that, with no statement. An authority's stamp is its epoch.
+CREATE FUNCTION ${code}.parcel_of_own(k ${code}.key, _epoch bigint, _counter bigint, _own text[])
+RETURNS ${code}.parcel LANGUAGE plpgsql STRICT AS $switchback$
+DECLARE
+  _stamps bigint[] := array_fill(NULL::bigint, ARRAY[${buckets}]) || _own[3]::bigint;
+BEGIN
+  _stamps[${sliceOfK} % ${buckets} + 1] := _epoch;
+  RETURN ROW(1, _stamps, ARRAY[_own[1]], ARRAY[_epoch], ARRAY[_counter], ARRAY[_own[2]], '{}', NULL, _own[4], NULL)
+    ::${code}.parcel;
 END $switchback$;
 
 -- As put does, where a delete's actions may stand. In the new store they may not, so there it fails if there are any.
@@ -66,32 +77,41 @@ DECLARE
   _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}),
                           set_config(${landing}, 'on', true), ${pinMoney});
 BEGIN
-  IF ${isOld} OR _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN
+  IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN
     RETURN false;
   END IF;
   k := _key;
-  _ignored := ${code}.lock_link(_link);
-  _ignored := set_config('lock_timeout', '1ms', true);
+  _ignored := concat(CASE WHEN NOT ${isOld} THEN ${code}.lock_link(_link) END, set_config('lock_timeout', '1ms', true));
 
   INSERT INTO ${state}.versions AS v
   SELECT ${keyOfK}, _epoch, _counter, 0 FROM ${code}.valid_fences f
   WHERE f.slice = ${sliceOfK} AND f.link = _link AND ${code}.is_mirror_at(_epoch, f.epoch, f.authority)
-    AND NOT EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
-    AND NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})
+    AND CASE WHEN ${isOld} THEN ${isQuiet} AND _written IS NOT NULL AND NOT EXISTS (SELECT FROM ${move}.added) ELSE
+      NOT EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
+      AND NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches}) END
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
   WHERE ${code}.is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
   IF NOT FOUND THEN
     RETURN false;
   END IF;
-  _ignored := ${code}.store_one(k, ${code}.exact_record_of(_written));
-  _ignored := ${code}.note_changed(_link, ARRAY[k]);
-  IF ${hasSequences} THEN
-    _ignored := ${code}.note_sequences(_link, _sequences::bigint[]);
-  END IF;
-  _ignored := ${hearWarnings};
+  _ignored := concat(
+    ${code}.store_one(k, ${code}.exact_record_of(_written)), ${code}.note_changed(_link, ARRAY[k]),
+    CASE WHEN NOT ${hasSequences} THEN NULL
+         WHEN ${isOld} THEN ${code}.note_sequences_ahead(_link, _sequences::bigint[])
+         ELSE ${code}.note_sequences(_link, _sequences::bigint[]) END,
+    ${hearWarnings});
   RETURN true;
 EXCEPTION WHEN OTHERS THEN
   RETURN false;
+END $switchback$;
+
+-- The same in the old store, for the parcel of a sealed lone write.
+CREATE FUNCTION ${code}.land_lone(_link integer, _parcel ${code}.parcel) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN _parcel.unfit OPERATOR(pg_catalog.=) '{}' AND ${code}.land_own(
+    _link, (_parcel.epochs::bigint[])[1], (_parcel.counters::bigint[])[1], (_parcel.keys::pg_catalog.text[])[1],
+    (_parcel.records::pg_catalog.text[])[1], (_parcel.stamps::pg_catalog.text[])[${buckets} OPERATOR(pg_catalog.+) 1],
+    _parcel.sequences);
 END $switchback$;
 
 CREATE FUNCTION ${code}.clear_own(_link integer, _parts text[], _epochs bigint[], _counters bigint[])
@@ -148,7 +168,10 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _only_its_row := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
           = CASE WHEN _kind = 'PUT' AND coalesce(_if_match, _if_none_match) IS NULL THEN '1' ELSE '2' END;
         _ignored := concat(set_config(${lone}, k::text, true), set_config(${writtenLink}, _link::text, true),
-                           set_config(${onlyItsRow}, concat(_only_its_row), true));
+                           set_config(${onlyItsRow}, concat(_only_its_row), true),
+                           CASE WHEN _only_its_row AND ${rowsAreRecords} THEN set_config(
+                             ${packed}, ${code}.parcel_of_own(k, _answer.epoch, _answer.counter,
+                                                              ${code}.pack_own(k, _after, true))::text, true) END);
       ELSE
         _ignored := ${code}.post(ARRAY[k], true);
       END IF;

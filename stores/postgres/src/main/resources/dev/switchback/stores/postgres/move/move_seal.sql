@@ -49,7 +49,9 @@ BEGIN
   IF _link IS NOT NULL AND coalesce(current_setting(${held}, true), '') = '' THEN
     IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
       -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-      IF ${code}.is_port() AND NOT ${code}.holds_gate() THEN
+      -- It also says so, which spares a look at every lock of the server's.
+      IF ${code}.is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on'
+         AND NOT ${code}.holds_gate() THEN
         _ignored := ${code}.refuse_unsealed();
       END IF;
       EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
@@ -168,11 +170,33 @@ BEGIN
   RETURN true;
 END $switchback$;
 
+CREATE TYPE ${code}.sealing AS (link integer, run bigint, xid bigint, stamps text, prepare_as text, parcel bytea);
+
+-- The end of every seal. Nothing may fail once the slot is taken, or the link would wait for the resolver.
+CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _xid bigint,
+                                    _prepares boolean, _gaps bigint)
+RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _run bigint := (SELECT admitted_at FROM ${move}.links WHERE link = _link);
+  _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
+                   || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  _sealed ${code}.sealing := ROW(_link, _run, _xid, array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0'),
+                                CASE WHEN _prepares THEN ${code}.prepared_name(_link, _run, _xid) END, _parcel);
+  _ignored text := concat(
+    ${code}.note_changed(_link, _packed.keys::${code}.key[]),
+    CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
+    -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
+    set_config('idle_in_transaction_session_timeout',
+               (${holdMillis} + _packed.size + 2 * coalesce(cardinality(_steps), 0)
+                + length(_parcel) / 2000)::text, true),
+    ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
+BEGIN
+  RETURN _sealed;
+END $switchback$;
+
 -- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there
--- is nothing to land. Nothing may fail once the slot is taken, or the link would wait for the resolver. _lone is the
--- key of a routed write that has changed nothing else, and so has noted nothing.
-CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint,
-                             OUT stamps text, OUT prepare_as text, OUT parcel bytea)
+-- is nothing to land. _lone is the key of a routed write that has changed nothing else, and so has noted nothing.
+CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text) RETURNS ${code}.sealing
 LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -187,41 +211,44 @@ DECLARE
 BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::${code}.key];
-    seal.link := current_setting(${writtenLink});
+    _links := ARRAY[current_setting(${writtenLink})::integer];
     _sealer := _own;
-  ELSIF ${code}.has_written() THEN
+  ELSIF _own IS NOT NULL THEN
     WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
     SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
            array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
            array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
              FILTER (WHERE ended OR rekeyed OR step < 0)
     INTO _keys, _links, _sealer, _steps FROM taken k;
-    seal.link := _links[1];
-    _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
-                       ${code}.require_portable(_keys), ${code}.close_guard());
-  ELSE
+  END IF;
+  IF _keys IS NULL THEN
     _ignored := ${code}.require_current(_gaps);
-    RETURN;
+    RETURN NULL;
+  ELSIF coalesce(_lone, '') = '' THEN
+    -- To measure a few records is to read them, so those are measured once they are packed.
+    _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
+                       CASE WHEN cardinality(_keys) > 16 THEN ${code}.require_portable(_keys) END,
+                       ${code}.close_guard());
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
   _prepares := ${code}.must_prepare(_lone <> '' AND current_setting(${onlyItsRow}, true) = 't');
-  _packed := ${code}.pack(seal.link, _keys,
+  _packed := ${code}.pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
-  parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
-            || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
-  stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
-  run := (SELECT admitted_at FROM ${move}.links l WHERE l.link = seal.link);
+  _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
   -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
-  seal.xid := _own + (_sealer - _own & 4294967295);
-  prepare_as := CASE WHEN _prepares THEN ${code}.prepared_name(seal.link, run, seal.xid) END;
-  _ignored := concat(
-    ${code}.note_changed(seal.link, _keys),
-    CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
-    -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
-    set_config('idle_in_transaction_session_timeout',
-               (${holdMillis} + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0)
-                + length(parcel) / 2000)::text, true),
-    ${code}.take_slot(seal.link, CASE WHEN _prepares THEN -seal.xid ELSE seal.xid END, _gaps));
+  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _own + (_sealer - _own & 4294967295), _prepares, _gaps);
+END $switchback$;
+
+-- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.
+CREATE FUNCTION ${code}.seal_held() RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _gaps bigint := pg_catalog.current_setting(${held});
+  _packed pg_catalog.text := pg_catalog.current_setting(${packed}, true);
+BEGIN
+  RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
+    THEN ${code}.seal_packed(pg_catalog.current_setting(${writtenLink})::integer, _packed::${code}.parcel, NULL,
+                             pg_catalog.pg_current_xact_id()::pg_catalog.text::bigint, false, _gaps)
+    ELSE ${code}.seal(_gaps, pg_catalog.current_setting(${lone}, true)) END;
 END $switchback$;
 
 -- The port's statements. They run in the application's session.
@@ -278,5 +305,4 @@ SELECT ${code}.begin_held(${link})
 
 -- name: seal_held
 SET CONSTRAINTS ALL IMMEDIATE;
-SELECT * FROM ${code}.seal(pg_catalog.current_setting(${held})::pg_catalog.int8,
-  pg_catalog.current_setting(${lone}, true))
+SELECT * FROM ${code}.seal_held()

@@ -115,24 +115,30 @@ END $switchback$;
 CREATE FUNCTION ${code}.has_orphan(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _xid bigint;
+  _lost boolean := false;
   _preparing boolean := false;
 BEGIN
-  IF NOT EXISTS (
+  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
+    _xid := ${code}.in_slot(_link, _number);
+    -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
+    IF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+      _preparing := _preparing OR _xid < 0;
+    ELSIF _xid < 0 THEN
+      _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
+    ELSE
+      _lost := _lost OR ${code}.is_lost(_xid);
+    END IF;
+  END LOOP;
+  IF NOT (_lost OR _preparing) THEN
+    RETURN false;
+  ELSIF NOT EXISTS (
     SELECT FROM ${move}.fences f
     WHERE slice BETWEEN _link * ${buckets} AND (_link + 1) * ${buckets} - 1 AND authority AND NOT alone
       AND f.boot = (SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()))
   THEN
     RETURN false;
   END IF;
-  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
-    _xid := ${code}.in_slot(_link, _number);
-    IF ${code}.is_lost(_xid) THEN
-      RETURN true;
-    ELSIF _xid < 0 AND NOT _preparing THEN
-      _preparing := pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
-    END IF;
-  END LOOP;
-  RETURN CASE WHEN _preparing THEN ${code}.has_prepared_orphan(_link) ELSE false END;
+  RETURN _lost OR ${code}.has_prepared_orphan(_link);
 END $switchback$;
 
 -- A holder that is paused counts as lost when a held transaction's would. The list of sessions is read second, and

@@ -63,6 +63,10 @@ DECLARE
   _is_batch boolean := current_setting(${writer}, true) IS NOT DISTINCT FROM 'routed';
   -- A batch is bounded by its reply.
   _most bigint := CASE WHEN _is_batch THEN ${unitBytes} ELSE ${stepBytes} END;
+  _is_empty boolean := _so_far.step IS NULL;
+  _read record;
+  _written text;
+  _bytes bigint;
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
@@ -74,24 +78,36 @@ BEGIN
   END IF;
   IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
     _so_far.step := _so_far.step + 1;
+    -- Otherwise end_step may have put a record off until this one.
+    _is_empty := ${rowsAreRecords};
     IF _so_far.bytes > _most THEN
       INSERT INTO ${code}.steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
-  IF _so_far.bytes <= _most OR _rekeyed THEN
+  -- The usual statement writes one record, which then needs one insert.
+  IF _is_empty AND _ends AND cardinality(_keys) = 1 AND _so_far.bytes <= _most THEN
+    _read := ${code}.read_out(_keys);
+    _written := _read._records[1];
+    _bytes := CASE WHEN _read._unfit = '{}' THEN _so_far.bytes + 100 + coalesce(octet_length(_written), 0) END;
+  END IF;
+  IF _bytes <= _most THEN
+    INSERT INTO ${code}.steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
+    _so_far.bytes := _bytes + 2000;
+  ELSIF _so_far.bytes <= _most OR _rekeyed THEN
     INSERT INTO ${code}.steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
     ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
+    IF _so_far.bytes <= _most AND _ends THEN
+      _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
+    END IF;
   END IF;
-  IF _so_far.bytes <= _most AND _ends THEN
-    _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
-  END IF;
-  PERFORM set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+  _written := set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
 END $switchback$;
 
 -- In the old store. Mapped tables may take several statements for one write, and leave a record half made in between.
 -- So a step that this store would refuse, or that would set off a delete action, is left to the next one that writes
 -- one of its records. Only a trigger can tell these steps from their sum.
-CREATE FUNCTION ${code}.store_mapped_steps(_steps ${code}.step[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.store_mapped_steps(_steps ${code}.step[], _tied regclass[])
+RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _step record;
@@ -105,7 +121,8 @@ BEGIN
                FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
     BEGIN
       _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE 'rows' END, true);
-      PERFORM ${code}.store_watched(_step.keys, ARRAY(SELECT ${code}.record_of(unnest(_step.records))), false, 'never');
+      PERFORM ${code}.store_watched(_step.keys, ARRAY(SELECT ${code}.record_of(unnest(_step.records))), false,
+                                    'never', _tied);
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
       IF ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN

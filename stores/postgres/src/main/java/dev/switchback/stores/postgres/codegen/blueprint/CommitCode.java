@@ -18,6 +18,7 @@ public final class CommitCode {
                 .with("heldLink", names.setting("held_link"))
                 .with("lone", names.setting("lone"))
                 .with("onlyItsRow", names.setting("only_its_row"))
+                .with("packed", names.setting("packed"))
                 .with("sealedIn", names.setting("sealed_in"))
                 .with("gapsName", Sql.literal(names.move() + ".gaps"))
                 .with("placesName", Sql.literal(names.move() + ".places"))

@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.Triggers;
 import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
 import dev.switchback.stores.postgres.codegen.record.GroupCode;
+import dev.switchback.stores.postgres.codegen.record.GroupPlans;
 import dev.switchback.stores.postgres.codegen.record.LayoutCode;
 import dev.switchback.stores.postgres.codegen.record.RecordCode;
 import dev.switchback.stores.postgres.codegen.record.StoreCode;
@@ -24,12 +25,14 @@ public final class TriggerCode {
     private final SqlTemplate template;
     private final SoleLayoutCode sole;
     private final TrustCode trust;
+    private final GroupPlans groupPlans;
 
     public TriggerCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.migration = blueprint.migration();
         this.template = blueprint.template();
         this.sole = new SoleLayoutCode(blueprint);
+        this.groupPlans = new GroupPlans(blueprint);
         this.trust = new TrustCode(blueprint.keys().names());
     }
 
@@ -190,7 +193,7 @@ public final class TriggerCode {
 
     private String functionOf(MappedTable table, TriggerEvent event) {
         if (blueprint.isOfAGroup()) {
-            return "written";
+            return groupPlans.functionOf(table);
         }
         return sole.applies() ? sole.functionOf(table, event) : WrittenCode.name(blueprint, table, false);
     }

@@ -59,8 +59,10 @@ public final class GroupCode implements RecordCode {
         this.names = blueprint.keys().names();
         this.form = RecordForm.of(blueprint);
         SqlTemplate base = blueprint.template();
-        this.template =
-                StoreCode.storing(base).with("pinned", form.pinned(base)).with("statement", names.setting("statement"));
+        this.template = StoreCode.storing(base)
+                .with("pinned", form.pinned(base))
+                .with("statement", names.setting("statement"))
+                .with("few", GroupPlans.FEW);
     }
 
     /** These come before the functions that read the catalog. */
@@ -135,6 +137,7 @@ public final class GroupCode implements RecordCode {
                                 .with("definition", Sql.list(table.stored(), form::carried))
                                 .render("codegen/record/layout#row_type")),
                 template.with("bytesOfKey", BYTES_OF_KEY).render(READS + "reading"),
+                new GroupPlans(blueprint).reading(template),
                 template.with("bytes", template.render(READS + "bytes"))
                         .with("sampledKeys", template.fill("${code}.sampled_keys(_percent)"))
                         .render("codegen/record/pass#cut_keys"));
@@ -147,7 +150,7 @@ public final class GroupCode implements RecordCode {
                 .with("forgiving", moving ? "" : template.render(WRITES + "forgiving"))
                 .with("keysOfBoth", template.render(WRITES + "keys_of_both"))
                 .with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"));
-        return filled.render(WRITES + "capturing") + "\n"
+        return filled.render(WRITES + "capturing") + "\n" + new GroupPlans(blueprint).triggerFunctions(filled) + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
                 + (moving ? "\n" + truncating(Objects.requireNonNull(blueprint.move())) : "");
     }
@@ -197,7 +200,7 @@ public final class GroupCode implements RecordCode {
 
     @Override
     public String storeExactly() {
-        return template.render(WRITES + "storing");
+        return template.render(WRITES + "storing") + new GroupPlans(blueprint).storing(template);
     }
 
     @Override

@@ -75,11 +75,14 @@ END $switchback$;
 -- Refuses a write of these slices that nobody would see into both stores, and tells whoever is to wait for that.
 CREATE FUNCTION ${code}.admit_writer(_open ${move}.fences[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _link record;
+  _link ${move}.fences;
+  _met integer[] := '{}';
   _told text := coalesce(current_setting(${told}, true), '');
   _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '';
 BEGIN
-  FOR _link IN SELECT link, min(epoch) AS epoch FROM unnest(_open) WHERE NOT alone GROUP BY link LOOP
+  FOREACH _link IN ARRAY _open LOOP
+    CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
+    _met := _met || _link.link;
     IF NOT ${isOld} THEN
       IF (CASE WHEN ${code}.is_port() THEN current_setting('switchback.dataset', true) = ${dataset}
                ELSE _is_own END) IS NOT TRUE THEN
@@ -90,9 +93,10 @@ BEGIN
     ELSIF ${code}.is_port() THEN
       IF strpos(_told, format('<%s>', _link.link)) = 0 THEN
         _told := set_config(${told}, format('%s<%s>', _told, _link.link), true);
-        PERFORM ${code}.note_port_writer();
-        PERFORM ${code}.tell_port(json_build_object('layout', (SELECT layout FROM ${state}.state), 'parts', json_build_array(
-          json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[${buckets}])))));
+        PERFORM ${code}.note_port_writer(), ${code}.tell_port(json_build_object(
+          'layout', (SELECT layout FROM ${state}.state), 'parts', json_build_array(
+            json_build_object('shard', _link.link, 'epochs', array_fill(min(epoch), ARRAY[${buckets}])))))
+        FROM unnest(_open) WHERE link = _link.link AND NOT alone;
       END IF;
     ELSIF ${code}.is_agent() OR ${code}.is_wrapper() OR _is_own THEN
       -- Its write of another dataset has come here, and it must wait for await_carried.

@@ -45,29 +45,54 @@ BEGIN
   END IF;
 END $switchback$;
 
--- What each key's record holds, by its place, or with _measured only the length of that. It is the text of a row.
+-- The query for what the record of the key k holds. It is the text of a row.
 -- Where rows may share a key it is an array of the different ones, each after the number of times that it is there.
+CREATE FUNCTION ${code}.reading(_m ${code}.member) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN format(
+    CASE WHEN _m.shared THEN 'SELECT array_agg(n || held ORDER BY held COLLATE "C")::text
+                              FROM (SELECT %s, count(*) FROM %s t WHERE %s GROUP BY 1) alike(held, n)'
+         WHEN _m.hashed THEN 'SELECT %s FROM %s t WHERE %s AND %s = k.k2'
+         ELSE 'SELECT %s FROM %s t WHERE %s' END, _m.fields, _m.source, _m.matches, _m.key);
+END $switchback$;
+
+-- That for each key, by its place, or with _measured only its length.
 CREATE FUNCTION ${code}.rows_at(_keys ${code}.key[], _measured boolean) RETURNS TABLE (place bigint, held text)
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _wanted record;
   _m ${code}.member;
+  _branch integer;
+  _done integer := 0;
   _ignored text;
 BEGIN
+  WHILE _done < cardinality(_keys) AND cardinality(_keys) <= ${few} LOOP
+    place := _done + 1;
+    _branch := ${code}.branch_of((_keys[place]).k1);
+    EXIT WHEN _branch IS NULL;
+    held := ${code}.row_at(_keys[place], _branch);
+    IF (_keys[place]).k1 IS DISTINCT FROM (_keys[_done]).k1 AND row_security_active(to_regclass((_keys[place]).k1)) THEN
+      _ignored := ${code}.require_seen((_keys[place]).k1, true);
+    END IF;
+    _done := place;
+    CONTINUE WHEN held IS NULL;
+    held := CASE WHEN _measured THEN octet_length(held)::text ELSE held END;
+    RETURN NEXT;
+  END LOOP;
+  IF _done = cardinality(_keys) THEN
+    RETURN;
+  END IF;
   FOR _wanted IN
-    SELECT k1, array_agg(k2) AS keys, array_agg(ordinality) AS places FROM unnest(_keys) WITH ORDINALITY GROUP BY k1
+    SELECT k1, array_agg(k2) AS keys, array_agg(ordinality) AS places FROM unnest(_keys) WITH ORDINALITY
+    WHERE ordinality > _done GROUP BY k1
   LOOP
     _m := ${code}.member(_wanted.k1);
     -- An earlier move may have left versions of a table that has gone since.
     CONTINUE WHEN _m.name IS NULL;
     RETURN QUERY EXECUTE format(
       'SELECT k.place, ' || CASE WHEN _measured THEN 'octet_length(r.held)::text' ELSE 'r.held' END
-      || ' FROM unnest($1, $2) k(k2, place), LATERAL (SELECT ('
-      || CASE WHEN _m.shared THEN 'SELECT array_agg(n || held ORDER BY held COLLATE "C")::text
-                                   FROM (SELECT %s, count(*) FROM %s t WHERE %s GROUP BY 1) alike(held, n)'
-              WHEN _m.hashed THEN 'SELECT %s FROM %s t WHERE %s AND %s = k.k2'
-              ELSE 'SELECT %s FROM %s t WHERE %s' END
-      || ') OFFSET 0) r(held) WHERE r.held IS NOT NULL', _m.fields, _m.source, _m.matches, _m.key)
+      || ' FROM unnest($1, $2) k(k2, place), LATERAL (SELECT (%s) OFFSET 0) r(held) WHERE r.held IS NOT NULL',
+      ${code}.reading(_m))
     USING _wanted.keys, _wanted.places;
     _ignored := ${code}.require_seen(_m.name, FOUND);
   END LOOP;

@@ -81,9 +81,13 @@ ARRAY(SELECT ROW(_name, k2)::${code}.key FROM (SELECT DISTINCT unnest(_old || _n
 CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size integer, _level text) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _keys ${code}.key[] := ${keysOfBoth};
-  _ignored text := ${code}.capture(_keys);
+  _keys ${code}.key[] := ARRAY[ROW(_name, coalesce(_old[1], _new[1]))::${code}.key];
+  _ignored text;
 BEGIN
+  IF cardinality(coalesce(_old, _new)) > 1 OR _old <> _new THEN
+    _keys := ${keysOfBoth};
+  END IF;
+  _ignored := ${code}.capture(_keys);
   IF ${isOld} THEN
     -- The size is as stored, and compression makes a value at most 255 times smaller.
     _ignored := CASE WHEN _size > 65536 THEN ${code}.require_carriable(_keys, true) END;
@@ -133,8 +137,8 @@ BEGIN
 END $switchback$;
 
 -- name: storing
--- The statement that deletes, updates or inserts the rows of some of the records in its parameter.
-CREATE FUNCTION ${code}.storing(_m ${code}.member, _change text, _from bigint, _to bigint) RETURNS text
+-- The statement that deletes, updates or inserts the rows of some records.
+CREATE FUNCTION ${code}.storing(_m ${code}.member, _change text, _records text) RETURNS text
 LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN format(
@@ -144,48 +148,85 @@ BEGIN
            THEN 'unnest(k.held::text[]) e(held), unnest(ARRAY[ltrim(e.held, ''0123456789'')::%4$s]) r,
                  generate_series(1, split_part(e.held, ''('', 1)::bigint)'
            ELSE 'unnest(ARRAY[k.held::%4$s]) r' END END,
-    _m.source, format('unnest($1[%s:%s]) k(k1, k2, held)', _from, _to), _m.matches, _m.row_type, _m.assignments,
+    _m.source, _records || ' k(k1, k2, held)', _m.matches, _m.row_type, _m.assignments,
     _m.columns, _m.given);
 END $switchback$;
 
--- Takes the tables from the _held records to the wanted ones, in one statement: foreign keys are checked at its end, so
--- they need no order, and may form cycles. Unique rules are not, so rows go and change before others come.
-CREATE FUNCTION ${code}.store_changes(_held ${code}.record[], _records ${code}.record[]) RETURNS void
-LANGUAGE plpgsql AS $switchback$
+-- One kind of change to one table.
+CREATE TYPE ${code}.change AS (kind text, name text, records ${code}.record[]);
+
+-- What takes the tables from the _held records to the wanted ones. Unique rules are checked at once, so rows go and
+-- change before others come.
+CREATE FUNCTION ${code}.changes_between(_held ${code}.record[], _records ${code}.record[]) RETURNS ${code}.change[]
+LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF cardinality(_held) = 1 AND starts_with((_held[1]).rows, '(') AND (_held[1]).rows COLLATE "C" <> (_records[1]).rows THEN
+    RETURN ARRAY[ROW('update', (_held[1]).${firstKeyField}, _records)::${code}.change];
+  END IF;
+  RETURN ARRAY(
+    SELECT ROW(kind, (record).${firstKeyField}, array_agg(record))::${code}.change
+    FROM (SELECT unnest(_held) AS held, unnest(_records) AS wanted) pair,
+      -- Rows that share a key are held as an array. They are replaced, since nothing tells which has become which.
+      LATERAL (SELECT (starts_with((held).rows, '(') AND (wanted).rows IS NOT NULL) IS TRUE) u(stays),
+      LATERAL (VALUES (1, 'delete', held, NOT stays), (2, 'update', wanted, stays), (3, 'insert', wanted, NOT stays))
+        c(turn, kind, record, applies)
+    WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows AND applies AND (record).rows IS NOT NULL
+    GROUP BY turn, kind, (record).${firstKeyField} ORDER BY turn, kind, (record).${firstKeyField});
+END $switchback$;
+
+-- Foreign keys are checked at a statement's end, so in one statement the changes need no order, and may form cycles.
+CREATE FUNCTION ${code}.store_together(_changes ${code}.change[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _changed ${code}.record[];
-  _statement text;
+  _statement text := (
+    SELECT CASE WHEN count(*) = 1 THEN min(sql)
+                ELSE 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, sql), ', ' ORDER BY n) || ' SELECT ARRAY['
+                     || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY n) || ']' END
+    FROM unnest(_changes) WITH ORDINALITY c(kind, name, records, n),
+      ${code}.storing(${code}.member(name), kind, format('unnest(($1[%s]).records)', n)) sql);
   _outer text;
   _ignored text;
 BEGIN
-  WITH pair AS (
-    SELECT * FROM (SELECT unnest(_held) AS held, unnest(_records) AS wanted) both_lists
-    WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows),
-  change AS MATERIALIZED (
-    SELECT c.*, (record).${firstKeyField} AS name, row_number() OVER (ORDER BY turn, (record).${firstKeyField}) AS n
-    -- Rows that share a key are held as an array. They are replaced, since nothing tells which has become which.
-    FROM pair, LATERAL (SELECT (starts_with((held).rows, '(') AND (wanted).rows IS NOT NULL) IS TRUE) u(stays),
-      LATERAL (VALUES (1, 'delete', held, NOT stays), (2, 'update', wanted, stays), (3, 'insert', wanted, NOT stays))
-        c(turn, kind, record, applies)
-    WHERE applies AND (record).rows IS NOT NULL),
-  part AS (
-    SELECT min(n) AS n, ${code}.storing(${code}.member(name), kind, min(n), max(n)) AS sql FROM change GROUP BY kind, name)
-  SELECT ARRAY(SELECT record FROM change ORDER BY n),
-         CASE WHEN count(*) = 1 THEN min(sql)
-              ELSE 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, sql), ', ' ORDER BY n) || ' SELECT ARRAY['
-                   || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY n) || ']' END
-  INTO _changed, _statement FROM part;
-  IF _statement IS NOT NULL THEN
 ${beginStoring}
-    EXECUTE _statement USING _changed;
+    EXECUTE _statement USING _changes;
+${endStoring}
+END $switchback$;
+
+CREATE FUNCTION ${code}.store_alone(_change ${code}.change) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _branch integer := CASE WHEN cardinality(_change.records) <= ${few} THEN ${code}.branch_of(_change.name) END;
+  _outer text;
+  _ignored text;
+BEGIN
+  IF _branch IS NULL THEN
+    _ignored := ${code}.store_together(ARRAY[_change]);
+  ELSE
+${beginStoring}
+    _ignored := ${code}.store_rows(_change.records, _change.kind, _branch);
 ${endStoring}
   END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.store_exactly(_keys ${code}.key[], _records ${code}.record[]) RETURNS void
 LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _changes ${code}.change[] := ${code}.changes_between(${code}.load_old(_keys), _records);
+  _change ${code}.change;
+  _ignored text;
 BEGIN
-  PERFORM ${code}.store_changes(${code}.load_old(_keys), _records);
+  IF cardinality(_changes) <= 1 THEN
+    _ignored := CASE WHEN cardinality(_changes) = 1 THEN ${code}.store_alone(_changes[1]) END;
+  ELSIF ${isOld} THEN
+    _ignored := ${code}.store_together(_changes);
+  ELSE
+    -- The new store fires no trigger for this, and gets most foreign keys only at contract.
+    BEGIN
+      FOREACH _change IN ARRAY _changes LOOP
+        _ignored := ${code}.store_alone(_change);
+      END LOOP;
+    EXCEPTION WHEN integrity_constraint_violation THEN
+      _ignored := ${code}.store_together(_changes);
+    END;
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.store_one(k ${code}.key, _given ${code}.record) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -200,7 +241,7 @@ END $switchback$;
       FOR _share IN SELECT ${firstKeyField} AS name, array_agg(ROW(r.*)::${code}.record) AS records
                     FROM unnest(_records) r GROUP BY 1 LOOP
         _ignored := ${asTheUser};
-        EXECUTE ${code}.storing(${code}.member(_share.name), 'insert', 1, cardinality(_share.records)) USING _share.records;
+        EXECUTE ${code}.storing(${code}.member(_share.name), 'insert', 'unnest($1)') USING _share.records;
         _ignored := ${asPinned};
       END LOOP;
     END;
