@@ -12,6 +12,7 @@ import java.sql.Statement;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a plan only alters tables, a write is mirrored without the rest of its record. */
@@ -73,7 +74,9 @@ class OneRowMirrorTest {
             strings = {
                 RETYPE,
                 "ALTER TABLE lines ALTER price TYPE numeric(9, 3)",
-                "ALTER TABLE orders ALTER note TYPE varchar(9)"
+                "ALTER TABLE orders ALTER note TYPE varchar(9)",
+                "ALTER TABLE orders SPLIT (note) INTO notes",
+                "ALTER TABLE lines PARTITION BY HASH (line) PARTITIONS 3"
             })
     void noWriteReadsTheRestOfItsRecord(String alter) throws SQLException {
         rig.database.alter("""
@@ -106,10 +109,37 @@ class OneRowMirrorTest {
         }
     }
 
+    @Test
+    void norDoesACascade() throws SQLException {
+        String schema = """
+                CREATE TABLE orders (id integer PRIMARY KEY);
+                CREATE TABLE parcels (parcel integer PRIMARY KEY, id integer NOT NULL REFERENCES orders);
+                CREATE INDEX ON parcels (id);
+                CREATE TABLE lines (
+                  id integer, line integer, parcel integer REFERENCES parcels ON DELETE CASCADE, PRIMARY KEY (id, line));
+                CREATE INDEX ON lines (parcel);
+                INSERT INTO orders VALUES (1);
+                INSERT INTO parcels SELECT generate_series(0, 2000), 1;
+                INSERT INTO lines SELECT 1, n, n FROM generate_series(1, 2000) n""";
+        String tables = "{\"orders\": [\"id\"], \"parcels\": [\"id\"], \"lines\": [\"id\"]}";
+        try (Rig shop = new Rig(schema, Json.MAPPER.readTree(tables)).adopt();
+                Connection writer = shop.database.connectApplication()) {
+            shop.expand(shop.draft("ALTER TABLE lines ALTER line TYPE bigint"))
+                    .copy()
+                    .verify();
+            shop.database.alter("ANALYZE lines, switchbacknew_things.lines");
+            writer.setAutoCommit(false);
+            Database.execute(writer, "DELETE FROM parcels WHERE parcel < 2");
+            assertThat(rowsRead(writer)).isLessThan(200);
+            writer.commit();
+            assertThat(shop.verify().mirror().faults()).isEmpty();
+        }
+    }
+
     private static long rowsRead(Connection writer) throws SQLException {
         try (Statement statement = writer.createStatement();
                 ResultSet row = statement.executeQuery(
-                        "SELECT sum(seq_tup_read + idx_tup_fetch) FROM pg_stat_xact_user_tables WHERE relname = 'lines'")) {
+                        "SELECT sum(seq_tup_read + idx_tup_fetch) FROM pg_stat_xact_user_tables WHERE relname ~ '^lines'")) {
             row.next();
             return row.getLong(1);
         }
@@ -171,6 +201,33 @@ class OneRowMirrorTest {
             items.database.write("DELETE FROM items WHERE code = 'abcd'");
             assertThat(items.cutOver().get("abc").record()).contains("short");
         }
+    }
+
+    @Test
+    void norForItsTwinInAnotherPartition() throws SQLException {
+        String schema = """
+                CREATE TABLE items (id integer PRIMARY KEY, day integer NOT NULL);
+                INSERT INTO items VALUES (1, 1), (2, 2)""";
+        try (Rig items = new Rig(schema, Json.MAPPER.readTree("{\"items\": [\"id\"]}")).adopt()) {
+            items.migrate(items.draft("ALTER TABLE items PARTITION BY LIST (day)"));
+            assertThatThrownBy(() -> items.database.write("INSERT INTO items VALUES (1, 2)"))
+                    .hasMessageContaining("more than one row");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT id, note, jsonb_array_length(lines) AS size FROM record
+            SELECT id, note, jsonb_array_length(to_jsonb(r) -> 'lines') AS size FROM record r
+            SELECT id, note, size FROM record, LATERAL (VALUES (jsonb_array_length(lines)), (-1)) v(size) WHERE size >= 0""")
+    void aKeptTableThatAPlanReadsIsLoadedWithItsRecord(String rows) throws SQLException {
+        rig.migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                {"keep": ["orders", "lines"], "drop_at_contract": ["orders.note"],
+                 "create": "CREATE TABLE notes (id integer PRIMARY KEY, note text, size integer)",
+                 "tables": {"notes": {"record_key": ["id"], "rows": "%s"}},
+                 "record": "SELECT id, n.note FROM orders LEFT JOIN notes n USING (id)"}""".formatted(rows))));
+        rig.database.write("INSERT INTO lines VALUES (1, 4, 's4')");
+        assertThat(rig.database.texts("SELECT size FROM notes ORDER BY id")).containsExactly("4", "3");
     }
 
     private void setPrice(String price) throws SQLException {

@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.catalog.UnreadTables;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -66,8 +67,10 @@ public record Blueprint(
      *
      * @param attached once its foreign keys and its own triggers are on
      * @param mapsNothing neither layout has SQL of a plan's, and both have the same tables but for their definitions
+     * @param unreadFields those of the {@link UnreadTables}
      */
-    public record Migration(Mapping next, Expansion expansion, boolean attached, boolean mapsNothing) {}
+    public record Migration(
+            Mapping next, Expansion expansion, boolean attached, boolean mapsNothing, List<String> unreadFields) {}
 
     public static Blueprint single(
             Session session,
@@ -116,8 +119,9 @@ public record Blueprint(
                 && layout.record() == null
                 && layout.tables().equals(old.layout().tables())
                 && layout.tables().stream().allMatch(table -> table.rows() == null);
+        List<String> unread = new UnreadTables(old, next).fields(session);
         return new Blueprint(
-                keys, generation, old, fields, new Migration(next, expansion, attached, mapsNothing), null);
+                keys, generation, old, fields, new Migration(next, expansion, attached, mapsNothing, unread), null);
     }
 
     public Blueprint in(Move part) {

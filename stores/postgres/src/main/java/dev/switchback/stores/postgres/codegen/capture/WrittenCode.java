@@ -123,7 +123,7 @@ final class WrittenCode {
                 .with("sameIdentity", identical(table.identity()))
                 .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))
                 .with("onConflict", template.render("codegen/capture/sole_layout#on_conflict"))
-                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with("loadOld", layouts.loadMapped(blueprint.old()))
                 .render(TEMPLATES + "one_row");
     }
 

@@ -35,6 +35,10 @@ public record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     private String mirroring() {
         SqlTemplate template = blueprint.template();
         SqlTemplate checks = template.with("batchSize", KeyBatches.SIZE)
+                .with("oldLoader", layouts.mappedLoader("old"))
+                .with("newLoader", layouts.mappedLoader("new"))
+                .with("mappedElement", layouts.mapped("_records[_i]"))
+                .with("mappedRecord", layouts.mapped("_record"))
                 .with("oldTables", MappedTable.asOids(blueprint.old().tables()))
                 .with("batchesOfOld", KeyBatches.of(blueprint, blueprint.old(), "unnest(_keys)"))
                 .with(
@@ -73,8 +77,8 @@ public record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 : "true";
         return checks.with("storeNew", StoreCode.ofNew(blueprint, layouts).blockOfOne())
                 .with("storeOldOnly", StoreCode.ofOldOnly(blueprint, layouts).blockOfOne())
-                .with("loadNew", layouts.loadOne(blueprint.pins().records(next)))
-                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with("loadNew", layouts.loadMapped(next))
+                .with("loadOld", layouts.loadMapped(blueprint.old()))
                 .with("showsEveryColumn", blueprint.old().adopted())
                 .with(
                         "oldRowChecks",

@@ -64,7 +64,7 @@ public final class LayoutCode implements RecordCode {
         parts.add(template.with("bytes", template.render("codegen/record/records#bytes"))
                 .with("sampledKeys", template.render("codegen/record/records#sampled_keys"))
                 .render("codegen/record/pass#cut_keys"));
-        parts.add(load("old", old));
+        parts.add(load("old", loading(old)));
         parts.add(template.with("loadOne", loadOne(pins.records(old))).render("codegen/record/fitting#functions"));
         SqlTemplate showing = loading(old).with("shown", form.shown(false));
         parts.add(showing.with("eachShown", Sql.literal(showing.render("codegen/blueprint/record_form#each_shown")))
@@ -79,7 +79,11 @@ public final class LayoutCode implements RecordCode {
         }
         Blueprint.Migration migration = blueprint.migration();
         if (migration != null) {
-            parts.add(load("new", migration.next()));
+            parts.add(load("new", loading(migration.next())));
+            if (!unreadFields().isEmpty()) {
+                parts.add(load("mapped_old", loading(old).with("loadOne", loadMapped(old))));
+                parts.add(load("mapped_new", loading(migration.next()).with("loadOne", loadMapped(migration.next()))));
+            }
             parts.add(StoreCode.ofNew(blueprint, this).ofSet("store_new"));
             parts.add(StoreCode.ofOldOnly(blueprint, this).ofSet("store_old_only"));
         }
@@ -88,16 +92,40 @@ public final class LayoutCode implements RecordCode {
 
     /** An expression: the record with the key {@code k}, or null. */
     public String loadOne(String query) {
-        return loadOne(query, "record");
+        return loadOne(query, "record", List.of());
+    }
+
+    /** The same for a mirror, with null for each table that no mapping reads. */
+    public String loadMapped(Mapping mapping) {
+        return loadOne(pins.records(mapping), "record", unreadFields());
+    }
+
+    /** The function that does so for a set of keys. The side is old or new. */
+    public String mappedLoader(String side) {
+        return keys.names().code() + (unreadFields().isEmpty() ? ".load_" : ".load_mapped_") + side;
+    }
+
+    /** An expression: the record in this variable, as {@link #loadMapped} would give it. */
+    public String mapped(String variable) {
+        return unreadFields().isEmpty()
+                ? variable
+                : "ROW(%s)::%s.record"
+                        .formatted(
+                                fieldsOf("(" + variable + ").", unreadFields()),
+                                keys.names().code());
+    }
+
+    private List<String> unreadFields() {
+        return Objects.requireNonNull(blueprint.migration()).unreadFields();
     }
 
     /** The same for a layout's own query, as a plan's SQL is shown it. */
     public String loadOneShown(String query) {
-        return loadOne(query, "shown");
+        return loadOne(query, "shown", List.of());
     }
 
-    private String loadOne(String query, String type) {
-        return template.with("fields", fieldsOf("q."))
+    private String loadOne(String query, String type, List<String> leftOut) {
+        return template.with("fields", fieldsOf("q.", leftOut))
                 .with("type", type)
                 .with("query", query)
                 .with("matches", keys.matches("q.", keys.slicing().keyColumns()))
@@ -330,19 +358,17 @@ public final class LayoutCode implements RecordCode {
                 column -> "(" + Sql.list(List.of(table.name(), column.name(), column.type()), Sql::literal) + ")");
     }
 
-    private String load(String side, Mapping mapping) {
-        return loading(mapping)
-                .with("side", side)
-                .with(
-                        "isPartitioned",
-                        mapping.tables().stream()
-                                .anyMatch(table -> table.table().partitioned()))
-                .render("codegen/record/layout#load");
+    private static String load(String side, SqlTemplate loading) {
+        return loading.with("side", side).render("codegen/record/layout#load");
     }
 
     private SqlTemplate loading(Mapping mapping) {
         // During a migration, no type can change.
         return template.with("typesHold", blueprint.next() == null ? template.fill("${code}.types_hold()") : "true")
+                .with(
+                        "isPartitioned",
+                        mapping.tables().stream()
+                                .anyMatch(table -> table.table().partitioned()))
                 .with("loadOne", loadOne(pins.records(mapping)));
     }
 
@@ -379,8 +405,9 @@ public final class LayoutCode implements RecordCode {
                 .render("codegen/record/layout#normalized");
     }
 
-    private String fieldsOf(String prefix) {
-        return Sql.columns(prefix, Table.names(blueprint.old().fields()));
+    private String fieldsOf(String prefix, List<String> leftOut) {
+        return Sql.list(
+                blueprint.old().fields(), field -> leftOut.contains(field.name()) ? "NULL" : prefix + field.quoted());
     }
 
     private String rowType(MappedTable table) {

@@ -1,4 +1,5 @@
 -- Keeping two layouts of one database equal, in the writer's own transaction. The caller holds the version rows.
+-- Records are loaded without the tables that no mapping reads.
 
 -- name: functions
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
@@ -15,8 +16,13 @@ CREATE FUNCTION ${code}.require_round_trip(_keys ${code}.key[], _records ${code}
 RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _ignored text := ${code}.require_same(_keys, _records, ${code}.load_new(_keys));
+  _mapped ${code}.record[] := '{}';
+  _ignored text;
 BEGIN
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    _mapped[_i] := ${mappedElement};
+  END LOOP;
+  _ignored := ${code}.require_same(_keys, _mapped, ${newLoader}(_keys));
 ${orphanChecks}
 ${blurChecks}
 END $switchback$;
@@ -37,7 +43,7 @@ DECLARE
 BEGIN
   _ignored := ${code}.store_new(_keys, _records);
   -- A trigger on a new table may have written what the layouts share.
-  _ignored := ${code}.require_round_trip(_keys, CASE concat(current_setting(${lastNote}, true)) WHEN _earlier THEN _records ELSE ${code}.load_old(_keys) END);
+  _ignored := ${code}.require_round_trip(_keys, CASE concat(current_setting(${lastNote}, true)) WHEN _earlier THEN _records ELSE ${oldLoader}(_keys) END);
   IF EXISTS (SELECT FROM ${state}.misfits) THEN
     DELETE FROM ${state}.misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${state}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
@@ -71,7 +77,7 @@ DECLARE
   _earlier text := current_setting(${lastNote}, true);
   _context text;
 BEGIN
-  PERFORM ${code}.store_old_only(_keys, ${code}.load_new(_keys));
+  PERFORM ${code}.store_old_only(_keys, ${newLoader}(_keys));
   -- A trigger on an old table has written new ones again, so these records need another round.
   IF current_setting(${lastNote}, true) IS DISTINCT FROM _earlier THEN
     IF EXISTS (SELECT FROM unnest(${code}.notes_since(_earlier)) place WHERE (SELECT side FROM ${code}.notes WHERE ctid = place) = 'new') THEN
@@ -79,7 +85,7 @@ BEGIN
       RETURN;
     END IF;
   END IF;
-  _records := ${code}.load_old(_keys);
+  _records := ${oldLoader}(_keys);
   PERFORM ${code}.require_round_trip(_keys, _records);
   IF EXISTS (SELECT FROM ${code}.drift(_keys, _records)) THEN
     RAISE check_violation USING MESSAGE = 'its record would not give these rows back';
@@ -137,12 +143,12 @@ BEGIN
   END IF;
   _ignored := ${code}.take_postponed(_keys);
   IF cardinality(_keys) = 1 THEN
-    _ignored := ${code}.mirror_one(_keys[1], (${code}.load_old(_keys))[1], _may_postpone);
+    _ignored := ${code}.mirror_one(_keys[1], (${oldLoader}(_keys))[1], _may_postpone);
   ELSIF cardinality(_keys) <= ${batchSize} THEN
-    _ignored := ${code}.mirror_forward(_keys, ${code}.load_old(_keys), _may_postpone);
+    _ignored := ${code}.mirror_forward(_keys, ${oldLoader}(_keys), _may_postpone);
   ELSE
     FOR _some IN ${batchesOfOld} LOOP
-      _ignored := ${code}.mirror_forward(_some, ${code}.load_old(_some), _may_postpone);
+      _ignored := ${code}.mirror_forward(_some, ${oldLoader}(_some), _may_postpone);
     END LOOP;
   END IF;
 END $switchback$;

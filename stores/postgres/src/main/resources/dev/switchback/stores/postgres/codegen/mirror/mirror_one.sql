@@ -15,8 +15,8 @@ BEGIN
     BEGIN
 ${storeNew};
       SELECT ${loadNew} AS _read, EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches}) AS _was_misfit INTO _found;
-      IF (_found._read *= _record) IS NOT TRUE THEN
-        PERFORM ${code}.require_same(ARRAY[k], ARRAY[_record], ARRAY[_found._read]);
+      IF record_image_eq(_found._read, ${mappedRecord}) IS NOT TRUE THEN
+        PERFORM ${code}.require_same(ARRAY[k], ARRAY[${mappedRecord}], ARRAY[_found._read]);
       END IF;
 ${oldRowChecks}
       IF _found._was_misfit THEN
