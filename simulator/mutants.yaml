@@ -43,15 +43,21 @@
   test: lab CopyRaceIT#version7NeverLandsAfterARoutedWrite
 - name: move-copy
   rule: The copy between stores is guarded
-  file: postgres/move/move_ranges.sql
-  text: &guard 'NOT IN (TABLE held));'
-  replacement: 'IS NOT NULL);'
+  file: postgres/move/move_plain_layout.sql
+  text: &guard 'NOT IN (TABLE held);'
+  replacement: 'IS NOT NULL;'
   model: {file: MemoryCopies.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
+- name: move-copy-records
+  rule: The copy of mapped records is guarded too
+  file: postgres/move/move_ranges.sql
+  text: 'NOT IN (TABLE held));'
+  replacement: 'IS NOT NULL);'
+  test: stores/postgres postgres/MoveTest#aCopyThatIsHeldNeverLandsOverALaterWrite
 - name: tombstones
   rule: A tombstone stops the copy too
-  file: postgres/move/move_ranges.sql
+  file: postgres/move/move_plain_layout.sql
   text: *guard
-  replacement: 'NOT IN (SELECT (key).* FROM unnest(_held) WHERE (key).k1 IN (SELECT id FROM things)));'
+  replacement: 'NOT IN (SELECT * FROM held WHERE k1 IN (SELECT id FROM things));'
   model:
     file: MemoryCopies.java
     text: *held

@@ -381,6 +381,7 @@ final class Shards implements AutoCloseable {
                                 dataset,
                                 ends,
                                 link -> driver.openSide(dataset, link, true).fences(),
+                                link -> driver.openSide(dataset, link, false),
                                 () -> indexes.requireFollowed(dataset.name())),
                         new LinkTraffic(ends, dataset, shared),
                         shared);

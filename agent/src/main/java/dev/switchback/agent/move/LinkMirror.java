@@ -28,18 +28,21 @@ final class LinkMirror implements Mirror {
     private final Contents old;
     private final Contents next;
     private final Ranges ranges;
+    private final PlainChunks plain;
     private final Pass copying;
     private final Pass verifying;
     private volatile MigrationOrders.@Nullable RepairSource repair;
     private volatile long round;
+    private volatile boolean goesPlain;
 
-    LinkMirror(Ends ends) {
+    LinkMirror(Ends ends, PlainChunks plain) {
+        this.plain = plain;
         this.ends = ends;
         this.old = ends.old().contents();
         this.next = ends.next().contents();
         this.ranges = ends.next().ranges();
-        this.copying = new Pass(Ranges.Pass.COPY, ranges::unfinished, this::copyChunk);
-        this.verifying = new Pass(Ranges.Pass.VERIFY, ranges::unfinished, this::compareChunk);
+        this.copying = new Pass(Ranges.Pass.COPY, this::due, this::copyChunk);
+        this.verifying = new Pass(Ranges.Pass.VERIFY, this::due, this::compareChunk);
     }
 
     /** The last key is read after the mirror was seen attached, so every later one passes through the outbox. */
@@ -69,7 +72,15 @@ final class LinkMirror implements Mirror {
         return copying.run(size);
     }
 
+    private List<Ranges.Range> due(Ranges.Pass pass) {
+        return goesPlain ? plain.due(pass) : ranges.unfinished(pass);
+    }
+
     private Optional<Pass.Reach> copyChunk(Ranges.Range range, int size) {
+        return goesPlain ? plain.copy(range, size, this::copyRecords) : copyRecords(range, size);
+    }
+
+    private Optional<Pass.Reach> copyRecords(Ranges.Range range, int size) {
         Ranges.Chunk chunk = ends.old().side().copies().copyOut(range, size);
         return new Pass.Reach(chunk.ends(), chunk.parcel().size())
                 .onlyIf(ends.next().side().copies().copyIn(range, chunk));
@@ -93,6 +104,7 @@ final class LinkMirror implements Mirror {
         ranges.beginRound(migration.verifyRound(), ends.old().side().armTriggers(orders, attempt));
         repair = migration.repair();
         round = migration.verifyRound();
+        goesPlain = plain.areAllowed();
         verifying.forget();
     }
 
@@ -102,12 +114,20 @@ final class LinkMirror implements Mirror {
     }
 
     private Optional<Pass.Reach> compareChunk(Ranges.Range range, int size) {
+        if (goesPlain) {
+            return plain.compare(range, size, this::note);
+        }
         Contents.Digest chunk = old.digest(range.from(), range.upto(), size);
-        Map<List<String>, String> differences = new Digests(ends).agreeOn(range.from(), chunk)
+        return new Pass.Reach(chunk.ends(), chunk.size())
+                .onlyIf(note(range, chunk, new Digests(ends).agreeOn(range.from(), chunk)));
+    }
+
+    private boolean note(Ranges.Range range, Contents.Digest chunk, boolean agree) {
+        Map<List<String>, String> differences = agree
                 ? Map.of()
                 : new ChunkDiff(ends, range.readmit(), range.round() == round ? repair : null)
                         .differences(range.from(), chunk.ends());
-        return new Pass.Reach(chunk.ends(), chunk.size()).onlyIf(ranges.noteVerified(range, chunk, differences));
+        return ranges.noteVerified(range, chunk, differences);
     }
 
     @Override

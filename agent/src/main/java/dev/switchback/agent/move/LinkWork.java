@@ -62,14 +62,19 @@ public final class LinkWork implements ShardOrLink {
     private final OutboxDedupe dedupe = new OutboxDedupe();
 
     public LinkWork(
-            DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink, Runnable requireIndexesFollowed) {
+            DatasetOrders orders,
+            Ends ends,
+            IntFunction<Fences> oldFencesOfLink,
+            IntFunction<Side> newSideOfLink,
+            Runnable requireIndexesFollowed) {
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
         this.misfits =
                 new MisfitRetry((key, most) -> ends.next().contents().misfitsAfter(key, most), ends::retryMisfits);
-        this.mirror = new LinkMirror(ends);
+        this.mirror =
+                new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
         this.marks = new LinkMarks(ends);
         this.refreshes = new ViewRefreshes(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());

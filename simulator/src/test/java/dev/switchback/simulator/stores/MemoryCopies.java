@@ -4,6 +4,7 @@ import static dev.switchback.simulator.stores.MemoryRanges.id;
 
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Pass;
 import dev.switchback.stores.api.Ranges.Range;
@@ -21,6 +22,11 @@ record MemoryCopies(MemorySide side) implements Copies {
         side.move();
         return new Survey(
                 side.disk().rows.size(), Objects.toString(side.server().lastKey(), ""));
+    }
+
+    @Override
+    public PlainRows plainRows() {
+        return new MemoryPlainRows(side);
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class Twins implements Stores {
     /** Parts of answers that are in a store's own notation or words, or that only status shows. */
     private static final Set<String> OPAQUE = Set.of(
             "Parcel.parts",
+            "Share.columns",
             "Survey.records",
             "Survey.bounds",
             "Digest.value",
@@ -240,6 +241,7 @@ public final class Twins implements Stores {
         }
         return switch (method.getName()) {
             case "inspect", "rehearse", "armTriggers" -> "";
+            case "form" -> ((Optional<?>) answer).isPresent();
             case "hashes" -> ((Map<?, ?>) answer).keySet();
             case "behindOn", "misfits" -> Set.copyOf((Collection<?>) answer);
             case "compare" ->

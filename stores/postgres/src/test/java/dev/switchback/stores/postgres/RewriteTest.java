@@ -119,6 +119,9 @@ class RewriteTest {
                             "pack", () -> contents.pack(KEYS),
                             "survey", side.copies()::survey,
                             "copy", () -> side.copies().copyOut(ALL, 10),
+                            "plain copy",
+                                    () -> inOld ? side.copies().plainRows().copyOut(ALL, 10, List.of(0)) : "",
+                            "plain digest", () -> side.copies().plainRows().digest(null, null, 0, List.of(0)),
                             "digest", () -> contents.digest(null, null, 10),
                             "hashes", () -> contents.hashes(null, null),
                             "compare", () -> contents.compare(parcel)));

@@ -95,6 +95,15 @@ public record RowKey(Names names, MappedTable table) {
                 : "(" + Sql.columns("t.", table.key()) + ") = (" + decoded() + ")";
     }
 
+    /** A condition: {@code t} {@link #matches} none of the keys {@code k} in this FROM clause. */
+    public String isNoneOf(String keys) {
+        return "(%s) NOT IN (SELECT %s FROM %s)"
+                .formatted(
+                        isShared() ? indexed() : Sql.columns("t.", table.key()),
+                        isShared() ? sought() : decoded(),
+                        keys);
+    }
+
     public List<Index> indexes() {
         return !isHashed() || hashed().isEmpty()
                 ? List.of()

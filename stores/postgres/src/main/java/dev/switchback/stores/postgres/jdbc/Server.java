@@ -422,6 +422,7 @@ public final class Server implements AutoCloseable {
         }
         // The last guard of the heap, for one record that SQL has made huge. The call fails, and the agent lives.
         config.addDataSourceProperty("maxResultBuffer", LARGEST_REPLY);
+        config.addDataSourceProperty("binaryTransferEnable", BinaryArray.OID_OF_UNKNOWN);
         config.addDataSourceProperty("tcpKeepAlive", "true");
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Until SessionSettings knows that no pooler is in between.

@@ -210,6 +210,9 @@ public final class Session implements AutoCloseable {
                 }
                 for (int i = 0; i < parameters.length; i++) {
                     statement.setObject(i + 1, parameters[i]);
+                    if (parameters[i] instanceof BinaryArray) {
+                        statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+                    }
                 }
                 send(statement, statement::execute);
                 return reading.from(statement);

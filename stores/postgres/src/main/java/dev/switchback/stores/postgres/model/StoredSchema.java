@@ -25,6 +25,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             // One step a line, in the order in which they run.
             "move_2_gathered",
             "move_2_commits",
+            "move_2_cuts",
             "move_2_reaches",
             "move_2_added",
             "move_2_deposits",

@@ -8,6 +8,8 @@ import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,16 @@ record PostgresContents(DatasetShard datasetShard, int link, CommitMode ending) 
     public Digest digest(@Nullable List<String> from, @Nullable List<String> upto, int size) {
         return calls().call(
                         "SELECT * FROM ${code}.digest(?, ?::text[], ?::text[], ?)",
-                        row -> new Digest(Parcels.texts(row, 1), row.getInt(2), row.getObject(3, Long.class)),
+                        PostgresContents::digest,
                         link,
                         from,
                         upto,
                         size)
                 .getFirst();
+    }
+
+    static Digest digest(ResultSet row) throws SQLException {
+        return new Digest(Parcels.texts(row, 1), row.getInt(2), row.getObject(3, Long.class));
     }
 
     @Override

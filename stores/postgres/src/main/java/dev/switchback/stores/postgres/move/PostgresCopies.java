@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.stores.api.Copies;
+import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Ranges.Survey;
@@ -14,6 +15,11 @@ record PostgresCopies(DatasetShard datasetShard, int link) implements Copies {
     public Survey survey() {
         return calls().call("SELECT * FROM ${code}.survey()", row -> new Survey(row.getLong(1), row.getString(2)))
                 .getFirst();
+    }
+
+    @Override
+    public PlainRows plainRows() {
+        return new PostgresPlainRows(calls());
     }
 
     @Override

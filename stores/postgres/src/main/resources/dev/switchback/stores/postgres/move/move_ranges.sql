@@ -35,9 +35,24 @@ BEGIN
   RETURN ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, NULL, 0, false)::${code}.item FROM (${versionsBetween}) k WHERE ${linkOfK} = _link);
 END $switchback$;
 
-CREATE FUNCTION ${code}.survey(OUT records bigint, OUT bounds json) LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+-- Links can share a read only of a range that each of them has. So the first one's cuts stand for as long as the table
+-- is of about that size. The last bound is always the last key of the moment.
+CREATE FUNCTION ${code}.survey(OUT records bigint, OUT bounds json) LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
   SELECT s.estimate / ${linksPerShard}, s.cuts INTO records, bounds FROM (${survey}) s;
+  IF ${linksPerShard} > 1 AND json_array_length(bounds) > 1 THEN
+    INSERT INTO ${move}.cuts AS c (estimate, keys)
+    SELECT records, coalesce(json_agg(bound), '[]') FROM json_array_elements(bounds) WITH ORDINALITY b(bound, n)
+    -- Each range should have a thousand records for each link.
+    WHERE n < json_array_length(bounds) AND n % greatest(1, 1000 * json_array_length(bounds) / greatest(records, 1)) = 0
+    ON CONFLICT (only_row) DO UPDATE SET estimate = excluded.estimate, keys = excluded.keys
+    WHERE excluded.estimate NOT BETWEEN c.estimate / 2 AND c.estimate * 2;
+    bounds := (
+      WITH b AS (
+        SELECT bound, is_last, ${code}.key_of(ARRAY(SELECT json_array_elements_text(bound))) AS key
+        FROM (SELECT json_array_elements(keys), false FROM ${move}.cuts UNION ALL SELECT bounds -> -1, true) b(bound, is_last))
+      SELECT json_agg(bound ORDER BY key) FROM b WHERE is_last OR key < (SELECT key FROM b WHERE is_last));
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.divide(_link integer, _epoch bigint, _records bigint, _bounds json) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
@@ -49,7 +64,21 @@ BEGIN
 ${divide}
 END $switchback$;
 
--- Only the records that have been written since adoption have version rows, here and in the new store.
+-- All of a chunk's parcel but its records, or null unless the link is open with a mirror. Only the records that have
+-- been written since adoption have version rows, here and in the new store.
+CREATE FUNCTION ${code}.parcel_of_chunk(_link integer, _after ${code}.key, _upto ${code}.key, OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
+BEGIN
+  IF cardinality(_stamps) = ${buckets} THEN
+    SELECT 0, _stamps || ${code}.amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter)
+    INTO parcel FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
+    parcel.unfit := ${code}.added_between(_link, _after, _upto);
+  END IF;
+END $switchback$;
+
 CREATE FUNCTION ${code}.copy_out(_link integer, _from text[], _range_end text[], _size integer, OUT ends text[], OUT parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
@@ -57,30 +86,29 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key;
-  _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
 BEGIN
-  IF cardinality(_stamps) < ${buckets} THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
-  END IF;
   ends := coalesce(${code}.parts_of(${code}.chunk_end(_link, _after, ${code}.key_of(_range_end), _size)), _range_end);
   _upto := ${code}.key_of(ends);
-  SELECT 0, _stamps || ${code}.amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
-  FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
+  parcel := ${code}.parcel_of_chunk(_link, _after, _upto);
+  IF parcel.stamps IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
+  END IF;
   -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
   SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (${recordsBetween}) t(r);
-  parcel.unfit := ${code}.added_between(_link, _after, _upto);
 END $switchback$;
 
 -- The guard: a record lands only if it has no version row here, and still has none once the couriers are locked out. A
 -- courier's record always brings one, a delete too. Returns false if someone else has copied the chunk.
-CREATE FUNCTION ${code}.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel ${code}.parcel)
+-- The rows come as the parcel's records, or as the _columns of move_plain.sql.
+CREATE FUNCTION ${code}.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel ${code}.parcel,
+                                _columns ${code}.column_values[] DEFAULT NULL)
 RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key := ${code}.key_of(_ends);
   _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || ${code}.require_same_amendment(_parcel.stamps::bigint[])::text;
-  _written text[] := string_to_array(_parcel.records COLLATE "C", ')"(');
+  _written text[] := CASE WHEN _columns IS NULL THEN string_to_array(_parcel.records COLLATE "C", ')"(') END;
   _records ${code}.record[];
   _unread text[];
   _held ${code}.item[];
@@ -117,13 +145,21 @@ BEGIN
   BEGIN
     INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
     PERFORM set_config('switchback.storing', '0', true);
+    IF _columns IS NULL THEN
 ${inserts}
+    ELSIF _parcel.records = ${code}.plain_form() THEN
+      ${insertColumns};
+    ELSE
+      RAISE data_exception;
+    END IF;
     PERFORM set_config('switchback.storing', '', true);
     SET CONSTRAINTS ALL IMMEDIATE;
   EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
     IF ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
       RAISE;
+    ELSIF _columns IS NOT NULL THEN
+      RAISE data_exception USING MESSAGE = 'switchback: the chunk does not fit as a whole, and will come as records';
     END IF;
     _stored := false;
     _expected := cardinality(_held);

@@ -156,6 +156,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         List<String> keyFields = keys.slicing().keyColumns();
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
+        PlainRowsCode plain = new PlainRowsCode(blueprint, move, records, template());
         PassCode pass = PassCode.ofLink(template(), "_link");
         SqlTemplate template = pass.withStatements("true")
                 .with("rootKeyAfterSkip", records.keyAfterSkip())
@@ -169,6 +170,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("keyOfR", Sql.columns("r.", keyFields))
                 .with("keyOfV", Sql.columns("v.", keys.parts()))
                 .with("inserts", records.inserts())
+                .with("insertColumns", plain.insertion())
                 .with("driftOfRange", records.driftOfRange(this::inLink))
                 .with("everyKey", records.everyKey())
                 .with("everyRow", records.everyRow())
@@ -180,7 +182,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         String unread = template.with(
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move/move_unread#functions");
-        return unread + "\n" + template.render("move/move_ranges#functions") + "\n"
+        return unread + "\n" + plain.functions() + "\n" + template.render("move/move_ranges#functions") + "\n"
                 + template.render("move/move_tombstones#functions")
                 + "\n" + template.render("move/move_journal#functions")
                 + "\n" + template.render("move/move_last_writes#functions") + "\n"
