@@ -20,8 +20,8 @@ them, and found a new group from the state of the one that reaches furthest. A c
 all holds it unless a majority are old. An id runs in one group only, so two foundings cannot both get a majority. The same path opens the
 folders of earlier releases, and changes the number of members.
 
-The price: of three, with one down, restarting a second stalls control where plain Raft would go on. One older test restarted two of three
-and expected progress; it now starts the third as well. Traffic does not depend on the controllers.
+The price was that of three, with one down, restarting a second stalled control where plain Raft would go on.
+[A member that is gone now loses its vote](a-controller-that-stays-down.md), which ends that.
 
 ## What was not obvious
 - **Ratis does not check whom a message is for.** A successor at the same address would acknowledge entries in the name of its former self,

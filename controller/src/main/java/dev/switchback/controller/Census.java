@@ -65,6 +65,67 @@ record Census(Presence self, List<Presence> all) {
                 .max(Comparator.comparing(other -> Objects.requireNonNull(other.saved()), SavedLog.Position.ORDER));
     }
 
+    /** The names that the next generation gives a vote. Only a founding that hears everyone may change them. */
+    Set<String> founders() {
+        return heard().size() == self.members().size() ? self.members().keySet() : lastVoters();
+    }
+
+    boolean isFirstFounder() {
+        return namesOf(heard()).stream()
+                .filter(founders()::contains)
+                .findFirst()
+                .equals(Optional.of(self.name()));
+    }
+
+    /** Whether what that many voters commit is on a majority of all the members' disks. */
+    boolean quorumIsMajority(int voters) {
+        return quorumOf(voters) * 2 > self.members().size();
+    }
+
+    private static int quorumOf(int voters) {
+        return voters / 2 + 1;
+    }
+
+    private boolean isQuorate(Set<String> voters) {
+        return !voters.isEmpty() && self.members().keySet().containsAll(voters) && quorumIsMajority(voters.size());
+    }
+
+    /** By the best disk. While some still run Raft it is only a forecast, and a founding asks again once they wait. */
+    private Set<String> lastVoters() {
+        Set<String> running = RaftIds.namesOf(
+                heard().stream().flatMap(one -> one.voters().stream()).flatMap(Set::stream));
+        return running.isEmpty()
+                ? bestDisk().map(Presence::saved).map(SavedLog.Position::voters).orElse(Set.of())
+                : running;
+    }
+
+    /**
+     * Whether nothing can have been committed without a member that was heard and whose disk is whole. One that kept
+     * running has a whole disk, and so has one of any more than a minority.
+     */
+    private boolean hearsEveryQuorum() {
+        Set<String> voters = lastVoters();
+        List<Presence> heardVoters =
+                heard().stream().filter(one -> voters.contains(one.name())).toList();
+        int quorum = quorumOf(voters.size());
+        int unheard = voters.size() - heardVoters.size();
+        long keptRunning = heardVoters.stream()
+                .filter(one -> one.keptRunning() && !one.damaged())
+                .count();
+        return isQuorate(voters)
+                && heardVoters.size() >= quorum
+                && heardVoters.stream().noneMatch(one -> mayHaveBeenSucceeded(one, voters))
+                && (voters.size() - keptRunning < quorum
+                        || quorum - unheard > (self.members().size() - 1) / 2);
+    }
+
+    private boolean mayHaveBeenSucceeded(Presence voter, Set<String> voters) {
+        Pledge pledge = voter.pledge();
+        return pledge == null
+                || (!pledge.voters().equals(voters)
+                        && heard().stream().allMatch(one -> one.latestGeneration() < pledge.generation()));
+    }
+
     /** Why the best of the disks that were heard of may lack a confirmed command, if it may. */
     Optional<Blocker> doubt() {
         Optional<SavedLog.Position> best = bestDisk().map(Presence::saved).filter(saved -> !saved.blank());
@@ -82,7 +143,7 @@ record Census(Presence self, List<Presence> all) {
                     self.name() + " and " + String.join(", ", disagreeing) + " disagree on the controllers' addresses",
                     "restart them with the same --peers"));
         }
-        if (!silent.isEmpty()) {
+        if (!silent.isEmpty() && !hearsEveryQuorum()) {
             return Optional.of(Blocker.of(
                     "controller_silent",
                     "no answer from " + String.join(", ", silent)
@@ -105,7 +166,7 @@ record Census(Presence self, List<Presence> all) {
                 .filter(other -> other.waits() && (other.saved() == null || other.damaged()))
                 .toList());
         boolean firstStart = best.isEmpty() && heard().stream().noneMatch(Presence::damaged);
-        if (!firstStart && isMajority(lost, holders)) {
+        if (!firstStart && isMajority(lost, isQuorate(holders) ? self.members().keySet() : holders)) {
             return Optional.of(Blocker.of(
                     "disks_lost",
                     "the folders of " + String.join(" and ", lost)

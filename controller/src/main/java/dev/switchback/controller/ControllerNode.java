@@ -26,6 +26,7 @@ public final class ControllerNode implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Seat seat;
     private final NodeServer server;
+    private volatile Runnable beforeClosing = () -> {};
 
     private ControllerNode(Seat seat, NodeServer server) {
         this.seat = seat;
@@ -105,6 +106,7 @@ public final class ControllerNode implements AutoCloseable {
         tasks.execute(confirmations::run);
         tasks.execute(quorum::catchUp);
         tasks.execute(membership::run);
+        beforeClosing = membership::awaitDismissal;
         tasks.execute(new PartitionKeeper(seat, replica, operators::command)::run);
         MigrationGauges gauges = new MigrationGauges(server.metrics());
         tasks.execute(() -> observer.run(timelines::add));
@@ -121,9 +123,14 @@ public final class ControllerNode implements AutoCloseable {
         });
     }
 
+    Seat seat() {
+        return seat;
+    }
+
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
+            beforeClosing.run();
             tasks.shutdownNow();
             server.close();
             seat.close();

@@ -34,6 +34,7 @@ final class DataFolder implements AutoCloseable {
 
     private final Path runs;
     private final Path firstGroup;
+    private final Path pledge;
     private final FileChannel lock;
 
     DataFolder(Path dir) throws IOException {
@@ -41,6 +42,7 @@ final class DataFolder implements AutoCloseable {
         // It holds the group's id, which opens Raft's port.
         Files.setPosixFilePermissions(runs, PosixFilePermissions.fromString("rwx------"));
         firstGroup = dir.resolve(FIRST.group().toString());
+        pledge = dir.resolve("pledge.json");
         lock = FileChannel.open(dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
@@ -113,12 +115,20 @@ final class DataFolder implements AutoCloseable {
     }
 
     private static Generation.Origin originIn(Path run) throws IOException {
-        Path file = run.resolve(ORIGIN);
-        return Stored.read(Files.readAllBytes(file), Generation.Origin.class, file.toString());
+        return Stored.read(run.resolve(ORIGIN), Generation.Origin.class);
+    }
+
+    Pledge pledge() throws IOException {
+        return Files.exists(pledge) ? Stored.read(pledge, Pledge.class) : Pledge.NONE;
+    }
+
+    void keep(Pledge given) throws IOException {
+        WholeFile.write(pledge, out -> out.write(Stored.write(given)));
     }
 
     void forgetAllBut(String id) throws IOException {
         keepOnly(Set.of(runs.resolve(id)));
+        Files.deleteIfExists(pledge);
     }
 
     private void keepOnly(Set<Path> kept) throws IOException {

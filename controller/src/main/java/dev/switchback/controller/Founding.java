@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Done;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -11,9 +12,9 @@ import java.util.function.UnaryOperator;
 /**
  * Starts a new generation where the last has lost its majority.
  *
- * <p>A confirmed command is on a majority of the disks, so the best of them all holds it unless a majority are old. Two
- * censuses in a row that find the same ids waiting show a moment at which nobody ran Raft. Any other founding that can
- * still get a majority has to get it from those same ids, and an id runs in one group only.
+ * <p>{@link Census#doubt} says whether the best disk holds every confirmed command. Two censuses in a row that find the
+ * same ids waiting show a moment at which no majority ran Raft. Any other founding that can still get a majority has to
+ * get it from those same ids, and an id runs in one group only. spec/rejoin.pml is the model.
  */
 final class Founding {
     private static final long LEAP = 1_000_000;
@@ -60,25 +61,46 @@ final class Founding {
                         ? seat.savedState(holder.id())
                         : MembersApi.call(peers, holder, MembersApi.SAVED, State.class))
                 .orElse(State.EMPTY);
-        if (!allWaiting().heardIds().equals(census.heardIds())) {
+        Presence self = census.self();
+        Pledge pledge =
+                new Pledge(nextNumber(census, inDoubt), inDoubt ? self.members().keySet() : census.founders());
+        Map<String, String> ids = new TreeMap<>();
+        census.heard().forEach(member -> ids.put(member.name(), pledgedId(self, member, pledge)));
+        if (!allWaiting().heardIds().containsAll(ids.values())) {
             throw Seat.changed();
         }
         Map<String, String> founders = new TreeMap<>();
-        census.self()
-                .members()
-                .forEach((name, address) -> founders.put(
-                        census.heardIds().stream()
-                                .filter(id -> RaftIds.nameOf(id).equals(name))
-                                .findAny()
-                                // No process has this id. It keeps the place of a member that was not heard.
-                                .orElseGet(() -> RaftIds.fresh(name)),
-                        address));
-        long last = best.map(Presence::saved).map(SavedLog.Position::generation).orElse(0L);
+        for (String name : pledge.voters()) {
+            // No process has a fresh id. It keeps the place of a voter that was not heard.
+            founders.put(
+                    ids.getOrDefault(name, RaftIds.fresh(name)),
+                    Objects.requireNonNull(self.members().get(name)));
+        }
+        Generation generation = new Generation(pledge.generation(), UUID.randomUUID(), founders);
+        seat.take(Objects.requireNonNull(ids.get(self.name())), new Generation.Origin(generation, record.apply(state)));
+    }
+
+    private static long nextNumber(Census census, boolean inDoubt) {
+        long last = census.bestDisk()
+                .map(Presence::saved)
+                .map(SavedLog.Position::generation)
+                .orElse(0L);
         // A disk that was not heard of may turn up later, and must rank below what was confirmed meanwhile.
         long number =
                 inDoubt || last == Backups.GENERATION ? Math.max(last + LEAP, System.currentTimeMillis()) : last + 1;
-        Generation generation = new Generation(number, UUID.randomUUID(), founders);
-        seat.take(census.self().id(), new Generation.Origin(generation, record.apply(state)));
+        for (Presence member : census.heard()) {
+            if (member.pledge() != null) {
+                number = Math.max(number, member.pledge().generation() + 1);
+            }
+        }
+        return number;
+    }
+
+    private String pledgedId(Presence self, Presence member, Pledge pledge) {
+        if (member.equals(self)) {
+            return seat.pledge(self.id(), pledge);
+        }
+        return member.pledge() == null ? member.id() : MembersApi.pledge(peers, member, pledge);
     }
 
     private Census allWaiting() {

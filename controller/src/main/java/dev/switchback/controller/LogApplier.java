@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -33,16 +34,23 @@ final class LogApplier extends BaseStateMachine {
     private static final Message STALE = Message.valueOf("stale");
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
-    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final CompletableFuture<Stop> stopped = new CompletableFuture<>();
     private final Replica replica;
     private volatile @Nullable RaftStorageDirectory folders;
     private volatile @Nullable SingleFileSnapshotInfo latest;
+    private volatile LoggedVoters voters = LoggedVoters.UNKNOWN;
+
+    enum Stop {
+        /** Also what Ratis does by itself on hearing that its member has lost its vote. */
+        CLOSED,
+        FAILED
+    }
 
     LogApplier(Replica replica) {
         this.replica = replica;
     }
 
-    CompletableFuture<Void> stopped() {
+    CompletableFuture<Stop> stopped() {
         return stopped;
     }
 
@@ -105,7 +113,7 @@ final class LogApplier extends BaseStateMachine {
         } catch (RuntimeException failure) {
             // Ratis stops applying, but does not call notifyServerShutdown for it.
             LOG.error("cannot apply a log entry", failure);
-            stopped.complete(null);
+            stopped.complete(Stop.FAILED);
             throw failure;
         }
     }
@@ -125,6 +133,7 @@ final class LogApplier extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+        voters.saveFor(last.getIndex(), root());
         WholeFile.write(file.toPath(), out -> out.write(Stored.write(replica.state())));
         latest = new SingleFileSnapshotInfo(
                 new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);
@@ -132,15 +141,20 @@ final class LogApplier extends BaseStateMachine {
     }
 
     @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        voters = LoggedVoters.of(index, configuration);
+    }
+
+    @Override
     public void notifyServerShutdown(RoleInfoProto role, boolean wholeServer) {
-        stopped.complete(null);
+        stopped.complete(Stop.CLOSED);
     }
 
     /** After one failed write, such as to a full disk, Ratis stays up and fails every later one. */
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         LOG.error("cannot write the log", cause);
-        stopped.complete(null);
+        stopped.complete(Stop.FAILED);
     }
 
     private void loadSnapshot() throws IOException {

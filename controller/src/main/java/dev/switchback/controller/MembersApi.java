@@ -13,6 +13,7 @@ final class MembersApi {
     static final String GREET = "/v1/controllers/greet";
     static final String ADMIT = "/v1/controllers/admit";
     static final String LEAVE = "/v1/controllers/leave";
+    static final String PLEDGE = "/v1/controllers/pledge";
     static final String SAVED = "/v1/controllers/saved";
     static final String ORIGIN = "/v1/controllers/origin";
     static final Duration CALL_WAIT = Duration.ofSeconds(5);
@@ -24,6 +25,8 @@ final class MembersApi {
     /** Names the id that a call is meant for, so that one which comes late does nothing. */
     private record Addressed(String id) {}
 
+    private record Pledging(String id, Pledge pledge) {}
+
     MembersApi(NodeServer server, Seat seat, Peers peers) {
         this.server = server;
         this.seat = seat;
@@ -32,6 +35,13 @@ final class MembersApi {
 
     static <T> T call(Peers peers, Presence callee, String path, Class<T> reply) {
         return peers.withId(callee.id()).post(path, new Addressed(callee.id()), reply, CALL_WAIT);
+    }
+
+    /** Returns the callee's new id. */
+    static String pledge(Peers peers, Presence callee, Pledge pledge) {
+        return peers.withId(callee.id())
+                .post(PLEDGE, new Pledging(callee.id(), pledge), Addressed.class, CALL_WAIT)
+                .id();
     }
 
     void mount(Router router) {
@@ -44,6 +54,7 @@ final class MembersApi {
             seat.leave(call.id());
             return new Done();
         });
+        post(router, PLEDGE, Pledging.class, call -> new Addressed(seat.pledge(call.id(), call.pledge())));
         post(router, SAVED, Addressed.class, call -> seat.savedState(call.id()));
         post(router, ORIGIN, Addressed.class, call -> seat.origin(call.id()));
     }

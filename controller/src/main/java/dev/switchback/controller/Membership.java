@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,14 @@ final class Membership {
     private static final Duration CENSUS_WHILE_ALL_IS_WELL = Duration.ofSeconds(1);
 
     private static final Duration WHILE_NOT = Duration.ofMillis(50);
+    private static final Duration DISMISSAL_WAIT = Duration.ofSeconds(2);
     /** Voters whose logs disagree on who votes may look like a majority, and yet elect nobody. */
     private static final int ROUNDS_FOR_AN_ELECTION = 200;
 
     private final Seat seat;
     private final Peers peers;
     private final Founding founding;
+    private final Absences absences = new Absences(System::nanoTime);
     private final Consumer<Census> listener;
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
@@ -119,7 +122,7 @@ final class Membership {
                 .findAny()
                 .map(successor -> "another of that name has called in; to give it the vote, run:"
                         + " switchback controllers replace " + silent + " " + Peers.addressOf(successor))
-                .orElse("start it before restarting another; its folder may be old or empty");
+                .orElse("start it; its folder may be old or empty");
     }
 
     /** What keeps this controller from a leader until somebody acts. */
@@ -142,11 +145,32 @@ final class Membership {
             seat.take(self.id(), MembersApi.call(peers, guide.get(), MembersApi.ORIGIN, Generation.Origin.class));
         } else if (leader.isPresent()) {
             follow(self, leader.get());
+            goneVoter(census)
+                    .filter(_ -> self.leads())
+                    .ifPresent(id ->
+                            seat.raft().dismiss(id, self.voters().getFirst().size()));
         } else if (census.doubt().isEmpty()
-                && self.name().equals(Collections.min(self.members().keySet()))
+                && census.isFirstFounder()
                 && (!census.canElect() || ++leaderlessRounds > ROUNDS_FOR_AN_ELECTION)) {
             leaderlessRounds = 0;
             founding.fromEveryDisk(census);
+        }
+    }
+
+    private Optional<String> goneVoter(Census census) {
+        return peers.includeEarlierRelease() ? Optional.empty() : absences.goneVoter(census);
+    }
+
+    /** Before a clean stop: gives the leader a moment to log that a voter is gone, so that a restart needs no word from it. */
+    void awaitDismissal() {
+        long deadline = System.nanoTime() + DISMISSAL_WAIT.toNanos();
+        while (seat.caughtUp() && deadline - System.nanoTime() > 0) {
+            Census census = peers.census(seat.presence());
+            if (!census.canElect()
+                    || (census.self().voters().size() < 2 && goneVoter(census).isEmpty())) {
+                return;
+            }
+            LockSupport.parkNanos(WHILE_NOT.toNanos());
         }
     }
 

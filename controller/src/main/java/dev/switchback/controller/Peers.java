@@ -28,6 +28,7 @@ final class Peers {
     private final Set<URI> urls = ConcurrentHashMap.newKeySet();
     private final Map<String, Found> byAddress = new ConcurrentHashMap<>();
 
+    private final Set<String> ofEarlierRelease = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean surprised = new AtomicBoolean();
     private volatile List<Presence> lastHeard = List.of();
 
@@ -90,11 +91,21 @@ final class Peers {
             if (self.members().containsKey(other.name())) {
                 clock.heard(other.name(), reply.time());
             }
+            if (other.pledge() == null) {
+                ofEarlierRelease.add(other.name());
+            } else {
+                ofEarlierRelease.remove(other.name());
+            }
             byAddress.put(addressOf(other), new Found(other.id(), client));
             return Optional.of(other);
         } catch (ProblemException silent) {
             return Optional.empty();
         }
+    }
+
+    /** An earlier release takes the voters for the members, so nobody may lose a vote while one may be running. */
+    boolean includeEarlierRelease() {
+        return !ofEarlierRelease.isEmpty();
     }
 
     ApiClient withId(String id) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param damaged whether its disk has a log that cannot be read
  * @param generation the group in which it runs Raft, or null while it waits
  * @param voters the ids of which a majority is needed: one set, or two during a change
+ * @param keptRunning whether this process has been a voter, so that its disk cannot be an old one
+ * @param pledge null from an earlier release, which gives none
  */
 record Presence(
         String id,
@@ -25,7 +27,9 @@ record Presence(
         @Nullable Generation generation,
         List<Set<String>> voters,
         boolean leads,
-        boolean ready) {
+        boolean ready,
+        boolean keptRunning,
+        @Nullable Pledge pledge) {
 
     String name() {
         return RaftIds.nameOf(id);
@@ -33,6 +37,14 @@ record Presence(
 
     boolean waits() {
         return generation == null;
+    }
+
+    /** The generation that it runs, or else its disk's. */
+    long latestGeneration() {
+        if (generation != null) {
+            return generation.number();
+        }
+        return saved == null ? Long.MIN_VALUE : saved.generation();
     }
 
     Members.Role role() {

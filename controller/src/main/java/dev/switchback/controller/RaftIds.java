@@ -1,6 +1,9 @@
 package dev.switchback.controller;
 
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A Raft id is a controller's name and a random part. It is never stored for reuse, so it dies with its process. */
 final class RaftIds {
@@ -12,7 +15,13 @@ final class RaftIds {
         return name + SEPARATOR + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
     }
 
+    static Set<String> namesOf(Stream<String> ids) {
+        return ids.map(RaftIds::nameOf).collect(Collectors.toSet());
+    }
+
+    /** In a log of format 3 or earlier, an id is the name alone. */
     static String nameOf(String id) {
-        return id.substring(0, id.lastIndexOf(SEPARATOR));
+        int end = id.lastIndexOf(SEPARATOR);
+        return end < 0 ? id : id.substring(0, end);
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -151,25 +152,44 @@ final class RaftMember implements AutoCloseable {
     }
 
     /** Runs the action if Raft stops without having been closed. */
-    void whenStopped(Runnable action) {
-        var _ = applier.stopped().thenRun(() -> {
+    void whenStopped(Consumer<LogApplier.Stop> action) {
+        var _ = applier.stopped().thenAccept(stop -> {
             if (!closing) {
-                action.run();
+                action.accept(stop);
             }
         });
     }
 
-    /** Sends this id the log, and then gives it the vote of the member of the same name. */
+    /** Sends this id the log, and then gives it the vote of its name. */
     void admit(String id, String address) {
         // Ratis learns how far a joiner is only from a new entry, and an earlier try may have sent it all there were.
         append(new Stored.Entry(0, List.of()));
         Collection<RaftPeer> current = division.getRaftConf().getCurrentPeers();
+        changeVoters(
+                current,
+                Stream.concat(
+                                current.stream().filter(peer -> !nameOf(peer).equals(RaftIds.nameOf(id))),
+                                Stream.of(peer(id, address)))
+                        .toList());
+    }
+
+    /** Takes away this id's vote, if there are still that many voters. */
+    void dismiss(String id, int voters) {
+        Collection<RaftPeer> current = division.getRaftConf().getCurrentPeers();
+        if (current.size() == voters) {
+            changeVoters(
+                    current,
+                    current.stream()
+                            .filter(peer -> !peer.getId().toString().equals(id))
+                            .toList());
+        }
+    }
+
+    private void changeVoters(Collection<RaftPeer> current, List<RaftPeer> next) {
         SetConfigurationRequest.Arguments change = SetConfigurationRequest.Arguments.newBuilder()
                 .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
                 .setServersInCurrentConf(List.copyOf(current))
-                .setServersInNewConf(current.stream()
-                        .map(peer -> nameOf(peer).equals(RaftIds.nameOf(id)) ? peer(id, address) : peer)
-                        .toList())
+                .setServersInNewConf(next)
                 .build();
         await(() -> server.setConfigurationAsync(
                 new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)));

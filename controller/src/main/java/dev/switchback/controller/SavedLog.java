@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -19,6 +19,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an earlier run left on disk, read without starting Raft on it.
@@ -31,8 +32,15 @@ record SavedLog(Position position, State state) {
      * How far a log reaches. Raft's own order: of logs that include a committed entry's holder, the greatest holds it.
      *
      * @param members the names of the controllers among which the generation's entries are spread
+     * @param voters those of them that have a vote at the log's end, or nothing if that is not known
      */
-    record Position(long generation, long term, long index, boolean blank, Set<String> members) {
+    record Position(
+            long generation,
+            long term,
+            long index,
+            boolean blank,
+            Set<String> members,
+            @Nullable Set<String> voters) {
         static final Comparator<Position> ORDER = Comparator.comparingLong(Position::generation)
                 .thenComparingLong(Position::term)
                 .thenComparingLong(Position::index);
@@ -47,19 +55,30 @@ record SavedLog(Position position, State state) {
                 .max(Comparator.comparing(SavedLog::reachOf));
         State state = snapshot.isPresent() ? LogApplier.readSnapshot(snapshot.get()) : origin.state();
         TermIndex last = snapshot.map(SavedLog::reachOf).orElse(TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX));
+        Generation generation = origin.generation();
+        Set<String> founders = RaftIds.namesOf(generation.founders().keySet().stream());
+        Set<String> voters = snapshot.isPresent() ? LoggedVoters.savedFor(last.getIndex(), groupDir) : founders;
         for (LogEntryProto logged : entriesIn(groupDir.resolve("current"))) {
             if (logged.getIndex() == last.getIndex() + 1 && logged.getTerm() >= last.getTerm()) {
                 if (logged.hasStateMachineLogEntry()) {
                     state = LogApplier.readEntry(logged).applyTo(state);
+                } else if (logged.hasConfigurationEntry()) {
+                    voters = LoggedVoters.of(logged.getIndex(), logged.getConfigurationEntry())
+                            .names();
                 }
                 last = TermIndex.valueOf(logged);
             }
         }
-        Generation generation = origin.generation();
-        Set<String> members =
-                generation.founders().keySet().stream().map(RaftIds::nameOf).collect(Collectors.toSet());
+        Set<String> members = new TreeSet<>(founders);
+        members.addAll(voters);
         return new SavedLog(
-                new Position(generation.number(), last.getTerm(), last.getIndex(), state.revision() == 0, members),
+                new Position(
+                        generation.number(),
+                        last.getTerm(),
+                        last.getIndex(),
+                        state.revision() == 0,
+                        members,
+                        voters.isEmpty() ? null : voters),
                 state);
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +27,18 @@ final class Seat implements AutoCloseable {
     private final Replica replica;
     private final int entriesPerSnapshot;
     private final CompletableFuture<Void> broken = new CompletableFuture<>();
+
+    /** The Raft addresses by name: those of the flags, and then those that the log gives, also to one that loses its vote. */
+    private final Map<String, String> members;
+
     private volatile Run run;
     private volatile @Nullable String caughtUpAs;
+    private volatile Pledge pledge;
+    private volatile boolean keptRunning;
     private volatile boolean closed;
 
     private record Run(
             String id,
-            Map<String, String> members,
             Contents disk,
             @Nullable Generation generation,
             @Nullable RaftMember raft) {}
@@ -41,9 +47,11 @@ final class Seat implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.folder = folder;
+        this.members = new ConcurrentHashMap<>(members);
         this.replica = replica;
         this.entriesPerSnapshot = entriesPerSnapshot;
-        this.run = new Run(RaftIds.fresh(config.name()), members, folder.read(), null, null);
+        this.run = new Run(RaftIds.fresh(config.name()), folder.read(), null, null);
+        this.pledge = folder.pledge();
     }
 
     String id() {
@@ -54,6 +62,10 @@ final class Seat implements AutoCloseable {
         Run now = run;
         RaftMember raft = now.raft();
         SavedLog saved = now.disk().best();
+        boolean ready = ready();
+        if (ready) {
+            keptRunning = true;
+        }
         return new Presence(
                 now.id(),
                 config.listen(),
@@ -63,11 +75,28 @@ final class Seat implements AutoCloseable {
                 now.generation(),
                 raft == null ? List.of() : raft.voters(),
                 raft != null && raft.leads(),
-                ready());
+                ready,
+                keptRunning,
+                pledge);
     }
 
-    private static Map<String, String> membersOf(Run run) {
-        return run.raft() == null ? run.members() : run.raft().members().orElse(run.members());
+    private Map<String, String> membersOf(Run run) {
+        if (run.raft() != null) {
+            run.raft().members().ifPresent(members::putAll);
+        }
+        return Map.copyOf(members);
+    }
+
+    /** Returns the id under which it then waits, which no earlier founding knows. */
+    synchronized String pledge(String id, Pledge asked) {
+        Run waiting = require(id);
+        if (waiting.generation() != null || asked.generation() <= pledge.generation()) {
+            throw changed();
+        }
+        breakingOnFailure(() -> folder.keep(asked));
+        pledge = asked;
+        run = new Run(RaftIds.fresh(config.name()), waiting.disk(), null, null);
+        return run.id();
     }
 
     /** Starts Raft, if this controller still waits under that id. One that is no founder must then be admitted. */
@@ -79,20 +108,29 @@ final class Seat implements AutoCloseable {
         Generation generation = origin.generation();
         LOG.info("{} starts Raft in generation {}", id, generation.number());
         // Before Raft starts, so that nobody is told that it waits once it may have voted.
-        run = new Run(id, waiting.members(), Contents.NOTHING, generation, null);
+        run = new Run(id, Contents.NOTHING, generation, null);
         breakingOnFailure(() -> {
             replica.advance(origin.state());
             RaftMember raft = RaftMember.start(
                     id,
-                    Objects.requireNonNull(waiting.members().get(config.name())),
+                    Objects.requireNonNull(members.get(config.name())),
                     generation,
                     folder.begin(id, origin),
                     replica,
                     entriesPerSnapshot,
                     config.tls());
-            raft.whenStopped(() -> broken.complete(null));
-            run = new Run(id, waiting.members(), Contents.NOTHING, generation, raft);
+            raft.whenStopped(stop -> stoppedByItself(id, stop));
+            run = new Run(id, Contents.NOTHING, generation, raft);
         });
+    }
+
+    private void stoppedByItself(String id, LogApplier.Stop stop) {
+        if (stop == LogApplier.Stop.FAILED) {
+            broken.complete(null);
+        } else {
+            // Not on Ratis's thread, for which leaving waits.
+            var _ = CompletableFuture.runAsync(() -> leave(id), Thread::startVirtualThread);
+        }
     }
 
     /** Stops Raft for good under that id, and waits under a new one. As safe as a crash, at any time. */
@@ -101,11 +139,10 @@ final class Seat implements AutoCloseable {
         RaftMember raft = left.raft();
         if (raft != null) {
             LOG.info("{} leaves its group", id);
-            Map<String, String> members = membersOf(left);
-            run = new Run(id, members, Contents.NOTHING, left.generation(), null);
+            run = new Run(id, Contents.NOTHING, left.generation(), null);
             breakingOnFailure(() -> {
                 raft.close();
-                run = new Run(RaftIds.fresh(config.name()), members, folder.read(), null, null);
+                run = new Run(RaftIds.fresh(config.name()), folder.read(), null, null);
             });
             notifyAll();
         }

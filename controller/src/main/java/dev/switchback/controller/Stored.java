@@ -3,6 +3,9 @@ package dev.switchback.controller;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -39,6 +42,10 @@ final class Stored {
     static byte[] write(Object content) {
         String json = Json.text(content);
         return Json.bytes(new Envelope(OF_FORMAT_6.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
+    }
+
+    static <T> T read(Path file, Class<T> type) throws IOException {
+        return read(Files.readAllBytes(file), type, file.toString());
     }
 
     static <T> T read(byte[] stored, Class<T> type, String what) {

@@ -104,7 +104,11 @@ class RaftMemberTest {
     @Test
     void anEntryThatCannotBeAppliedStopsTheMember() throws InterruptedException {
         CountDownLatch stopped = new CountDownLatch(1);
-        raft.whenStopped(stopped::countDown);
+        raft.whenStopped(stop -> {
+            if (stop == LogApplier.Stop.FAILED) {
+                stopped.countDown();
+            }
+        });
 
         assertThatThrownBy(() -> raft.commit(new Stored.Entry(0, List.of(new Event.Released("unknown")))))
                 .isInstanceOf(ProblemException.class);

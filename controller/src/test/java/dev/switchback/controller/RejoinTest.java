@@ -14,7 +14,10 @@ import dev.switchback.protocol.operator.Members;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -80,6 +83,81 @@ class RejoinTest {
         trio.start(1);
         trio.define("late");
         expectEverywhere("early", "late");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void withOneGoneForGoodTheOthersRestartAloneAndTogether(int gone) {
+        int other = 2 - gone;
+        trio.stop(gone);
+        trio.awaitVoters(1, 2);
+        List<String> stores = IntStream.range(0, 3 * Trio.ENTRIES_PER_SNAPSHOT)
+                .mapToObj(number -> "store-" + number)
+                .collect(Collectors.toCollection(ArrayList::new));
+        stores.forEach(trio::define);
+        trio.stop(1);
+        trio.start(1);
+        stores.add("after-one");
+        trio.define(stores.getLast());
+        trio.close();
+        trio.start(1);
+        trio.start(other);
+        stores.add("after-both");
+        trio.define(stores.getLast());
+
+        trio.start(gone);
+        expectEverywhere(stores.toArray(String[]::new));
+    }
+
+    @Test
+    void withOneGoneForGoodAnotherMayComeBackOnAnOldDisk() throws IOException {
+        trio.stop(1);
+        Files.move(trio.data(1), dir.resolve("old"));
+        trio.start(1);
+        trio.awaitReady(1);
+        trio.stop(2);
+        trio.awaitVoters(0, 2);
+        trio.define("late");
+        trio.close();
+        FileUtils.deleteFully(trio.data(1));
+        Files.move(dir.resolve("old"), trio.data(1));
+
+        trio.start(0);
+        trio.start(1);
+        trio.define("later");
+
+        trio.start(2);
+        expectEverywhere("late", "later");
+    }
+
+    @Test
+    void aFoundingThatMayHaveGivenTheThirdAVoteAgainIsWaitedFor() throws IOException {
+        trio.stop(2);
+        trio.awaitVoters(0, 2);
+        trio.define("early");
+        trio.close();
+        try (DataFolder folder = new DataFolder(trio.data(1))) {
+            folder.keep(new Pledge(100, Set.of("controller-0", "controller-1", "controller-2")));
+        }
+
+        trio.start(0);
+        trio.start(1);
+        eventually(
+                () -> trio.only(0).get(Members.PATH, Members.class, PATIENCE).troubles(),
+                troubles -> troubles.toString().contains("no answer from controller-2,"));
+        expectStalled(0, "controller_silent");
+
+        trio.start(2);
+        expectEverywhere("early");
+    }
+
+    @Test
+    void aRunningMemberThatHasLostItsVoteGetsItBack() {
+        int follower = answered(trio::dismissAFollower);
+        trio.define("without");
+
+        trio.awaitVoters((follower + 1) % 3, 3);
+        expectEverywhere("without");
     }
 
     @Test

@@ -102,6 +102,25 @@ final class Trio implements AutoCloseable {
         eventually(() -> isReady(member), ready -> ready);
     }
 
+    /** Returns once this member's log has that many voters, and no change under way. */
+    void awaitVoters(int member, int count) {
+        eventually(
+                () -> seat(member).presence().voters(),
+                voters -> voters.size() == 1 && voters.getFirst().size() == count);
+    }
+
+    /** As the leader does to one that has long been cut off. */
+    int dismissAFollower() {
+        int leader = leader();
+        int follower = (leader + 1) % 3;
+        seat(leader).raft().dismiss(seat(follower).id(), 3);
+        return follower;
+    }
+
+    private Seat seat(int member) {
+        return running.get(member).seat();
+    }
+
     boolean isReady(int member) {
         try (var _ = urls.get(member).resolve("/readyz").toURL().openStream()) {
             return true;
