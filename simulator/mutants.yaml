@@ -366,7 +366,7 @@
   replacement: 'false &&'
 - name: log-reads
   rule: Reads go through the log
-  file: controller/Quorum.java
+  file: controller/decide/Quorum.java
   text: 'return after(new Proposal(new Input.Read(), lookAt));'
   replacement: 'return seat.leads() ? replica.state() : after(new Proposal(new Input.Read(), lookAt));'
   test: controller ControllerNodeTest#aLeaderWithoutAMajorityAnswersNoReadAndConfirmsNoCommand

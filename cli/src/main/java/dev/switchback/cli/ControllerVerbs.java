@@ -1,6 +1,6 @@
 package dev.switchback.cli;
 
-import dev.switchback.controller.Backups;
+import dev.switchback.controller.raft.Backups;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.CommandReply;

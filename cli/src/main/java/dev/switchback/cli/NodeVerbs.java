@@ -2,7 +2,7 @@ package dev.switchback.cli;
 
 import dev.switchback.agent.AgentNode;
 import dev.switchback.controller.ControllerNode;
-import dev.switchback.controller.Webhook;
+import dev.switchback.controller.observe.Webhook;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;

@@ -17,6 +17,7 @@ class PackagesTest {
         "dev.switchback.stores.postgres, sql jdbc catalog model codegen.blueprint codegen.record codegen.mirror"
                 + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move index plan",
         "dev.switchback.core, state query gates decision cluster migration rules status",
+        "dev.switchback.controller, raft decide observe api",
         "dev.switchback.agent, throttle pass worker traffic move index"
     })
     void aPackageUsesOnlyThoseBeforeIt(String root, String names) {

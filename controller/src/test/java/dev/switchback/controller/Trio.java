@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.controller.raft.Seat;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
@@ -33,10 +34,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three real controllers on loopback, which a test can stop and start. */
-final class Trio implements AutoCloseable {
-    static final String TOKEN = "test-token";
-    static final Duration PATIENCE = Duration.ofSeconds(60);
-    static final int ENTRIES_PER_SNAPSHOT = 16;
+public final class Trio implements AutoCloseable {
+    public static final String TOKEN = "test-token";
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
+    public static final int ENTRIES_PER_SNAPSHOT = 16;
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(2000, 5000));
 
@@ -45,7 +46,7 @@ final class Trio implements AutoCloseable {
     private final Map<String, String> peers = new TreeMap<>();
     private final Map<Integer, ControllerNode> running = new HashMap<>();
 
-    Trio(Path dir) {
+    public Trio(Path dir) {
         this.dir = dir;
         for (int member = 0; member < 3; member++) {
             urls.add(URI.create("http://127.0.0.1:" + freePort()));
@@ -55,7 +56,7 @@ final class Trio implements AutoCloseable {
     }
 
     /** Below the range of outgoing connections, which could take the port while its controller is stopped. */
-    static int freePort() {
+    public static int freePort() {
         while (true) {
             try (ServerSocket socket =
                     new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
@@ -67,7 +68,7 @@ final class Trio implements AutoCloseable {
     }
 
     /** Asks until the answer will do. A controller that is between leaders is asked again. */
-    static <T> T eventually(Supplier<T> ask, Predicate<T> good) {
+    public static <T> T eventually(Supplier<T> ask, Predicate<T> good) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         Object last = null;
         while (deadline - System.nanoTime() > 0) {
@@ -88,29 +89,29 @@ final class Trio implements AutoCloseable {
         throw new AssertionError("gave up; the last answer was " + last);
     }
 
-    static <T> T answered(Supplier<T> ask) {
+    public static <T> T answered(Supplier<T> ask) {
         return eventually(ask, _ -> true);
     }
 
-    void startAll() {
+    public void startAll() {
         IntStream.range(0, 3).forEach(this::start);
         IntStream.range(0, 3).forEach(this::awaitReady);
     }
 
     /** Returns once it votes. */
-    void awaitReady(int member) {
+    public void awaitReady(int member) {
         eventually(() -> isReady(member), ready -> ready);
     }
 
     /** Returns once this member's log has that many voters, and no change under way. */
-    void awaitVoters(int member, int count) {
+    public void awaitVoters(int member, int count) {
         eventually(
                 () -> seat(member).presence().voters(),
                 voters -> voters.size() == 1 && voters.getFirst().size() == count);
     }
 
     /** As the leader does to one that has long been cut off. */
-    int dismissAFollower() {
+    public int dismissAFollower() {
         int leader = leader();
         int follower = (leader + 1) % 3;
         seat(leader).raft().dismiss(seat(follower).id(), 3);
@@ -121,7 +122,7 @@ final class Trio implements AutoCloseable {
         return running.get(member).seat();
     }
 
-    boolean isReady(int member) {
+    public boolean isReady(int member) {
         try (var _ = urls.get(member).resolve("/readyz").toURL().openStream()) {
             return true;
         } catch (IOException notReady) {
@@ -129,7 +130,7 @@ final class Trio implements AutoCloseable {
         }
     }
 
-    void start(int member) {
+    public void start(int member) {
         running.put(
                 member,
                 ControllerNode.start(
@@ -141,23 +142,23 @@ final class Trio implements AutoCloseable {
     }
 
     /** Starts a stopped member on other ports, which only it knows of. Returns its Raft address. */
-    String startElsewhere(int member) {
+    public String startElsewhere(int member) {
         urls.set(member, URI.create("http://127.0.0.1:" + freePort()));
         peers.put(name(member), "127.0.0.1:" + freePort());
         start(member);
         return raftAddress(member);
     }
 
-    void stop(int member) {
+    public void stop(int member) {
         running.remove(member).close();
     }
 
-    Path data(int member) {
+    public Path data(int member) {
         return dir.resolve(name(member));
     }
 
     /** Oldest first. */
-    List<Path> snapshots(int member) {
+    public List<Path> snapshots(int member) {
         return files(member, "snapshot\\.\\d+_\\d+").stream()
                 .sorted(Comparator.comparingLong(
                         file -> Long.parseLong(file.getFileName().toString().replaceFirst(".*_", ""))))
@@ -165,7 +166,7 @@ final class Trio implements AutoCloseable {
     }
 
     /** Ratis keeps its files in GROUP/current and GROUP/sm, and may delete one while we look. */
-    List<Path> files(int member, String name) {
+    public List<Path> files(int member, String name) {
         return Stream.of(data(member).resolve("runs").toFile().listFiles())
                 .flatMap(run -> Stream.of(run.listFiles(File::isDirectory)))
                 .flatMap(group ->
@@ -176,7 +177,7 @@ final class Trio implements AutoCloseable {
                 .toList();
     }
 
-    List<URI> urls() {
+    public List<URI> urls() {
         return urls;
     }
 
@@ -184,15 +185,15 @@ final class Trio implements AutoCloseable {
         return peers.get(name(member));
     }
 
-    ApiClient any() {
+    public ApiClient any() {
         return new ApiClient(urls, TOKEN);
     }
 
-    ApiClient only(int member) {
+    public ApiClient only(int member) {
         return new ApiClient(List.of(urls.get(member)), TOKEN);
     }
 
-    void define(String store) {
+    public void define(String store) {
         CommandRequest request = new CommandRequest(
                 UUID.randomUUID().toString(),
                 "ann",

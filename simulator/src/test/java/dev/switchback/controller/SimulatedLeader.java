@@ -1,5 +1,7 @@
 package dev.switchback.controller;
 
+import dev.switchback.controller.decide.Inbox;
+import dev.switchback.controller.decide.Liveness;
 import dev.switchback.core.cluster.Takeovers;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.migration.Detaches;

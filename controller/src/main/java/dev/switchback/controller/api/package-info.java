@@ -1,0 +1,5 @@
+/** The endpoints for operators, the console and other nodes. */
+@NullMarked
+package dev.switchback.controller.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,65 @@
+package dev.switchback.controller.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.controller.Trio;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.operator.ClusterStatus;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AccessTest {
+    @Test
+    void aNamedTokensBodyIsReadOnlyAsFarAsItsRoleNeeds(@TempDir Path dir) {
+        try (Trio trio = new Trio(dir);
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            for (Role role : List.of(Role.VIEWER, Role.OPERATOR, Role.APPROVER)) {
+                Command add = new Command.AddToken(role.label(), List.of(role), Token.hashOf(secretOf(role)));
+                Trio.answered(() -> trio.any()
+                        .post(
+                                CommandRequest.PATH,
+                                new CommandRequest(role.label(), "test", false, add),
+                                CommandReply.class,
+                                Trio.PATIENCE));
+            }
+            String manyValues = "{\"x\": [" + "1,".repeat(500_000) + "1]}";
+
+            assertThat(status(http, trio, Role.VIEWER, "POST", CommandRequest.PATH, "not JSON"))
+                    .isEqualTo(403);
+            assertThat(status(http, trio, Role.APPROVER, "POST", CommandRequest.PATH, "not JSON"))
+                    .isEqualTo(400);
+            assertThat(status(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, manyValues))
+                    .isEqualTo(413);
+            // Over the limit for a body, so it would be refused if it were kept.
+            assertThat(status(http, trio, Role.VIEWER, "GET", ClusterStatus.PATH, "x".repeat(9 << 20)))
+                    .isEqualTo(200);
+        }
+    }
+
+    private static int status(HttpClient http, Trio trio, Role role, String method, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(trio.urls().getFirst().resolve(path))
+                .header("Authorization", "Bearer " + secretOf(role))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return Trio.eventually(
+                () -> http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                        .join()
+                        .statusCode(),
+                status -> status != 503 && status != 401);
+    }
+
+    private static String secretOf(Role role) {
+        return Token.SECRET_PREFIX + role.label();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.switchback.controller.raft;
+
+import static dev.switchback.controller.Trio.answered;
+import static dev.switchback.controller.Trio.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.controller.Trio;
+import dev.switchback.protocol.ProblemException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ways in which a Ratis leader never finishes a rejoin, made at Ratis's own hold points. */
+class StalledLeaderTest {
+    private static final String SENDING = GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST;
+    private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
+
+    @TempDir
+    private Path dir;
+
+    @AfterEach
+    void leaveRatisAlone() {
+        CodeInjectionForTesting.remove(SENDING);
+        CodeInjectionForTesting.remove(REPLYING);
+    }
+
+    @Test
+    void aJoinerCatchesUpAfterTheThreadThatSendsToItHasFailed() {
+        try (Trio trio = new Trio(dir)) {
+            trio.stop(2);
+            AtomicBoolean failed = failAJoinersSender(trio);
+
+            trio.start(2);
+
+            trio.awaitReady(2);
+            assertThat(failed).isTrue();
+        }
+    }
+
+    @Test
+    void aJoinerThatWasTooSlowToAcknowledgeTheWholeLogIsAdmittedLater() throws IOException {
+        Map<String, String> voters = Map.of("a_1", address(), "b_1", address(), "c_1", address());
+        Generation three = new Generation(1, UUID.randomUUID(), voters);
+        try (RaftMember a = start("a_1", three);
+                RaftMember b = start("b_1", three);
+                RaftMember joiner = start("c_2", three)) {
+            eventually(() -> a.leads() || b.leads(), led -> led);
+            Runnable admit = () -> (a.leads() ? a : b).admit("c_2", voters.get("c_1"));
+            CompletableFuture<Void> tooLate = new CompletableFuture<>();
+            CodeInjectionForTesting.put(REPLYING, (local, _, _) -> {
+                if (local.toString().equals("c_2")) {
+                    tooLate.join();
+                }
+                return true;
+            });
+            try {
+                assertThatThrownBy(admit::run).isInstanceOf(ProblemException.class);
+            } finally {
+                tooLate.complete(null);
+            }
+
+            answered(() -> {
+                admit.run();
+                return true;
+            });
+
+            eventually(joiner::admitted, admitted -> admitted);
+        }
+    }
+
+    /** The hold point is the whole process's, so it spares other tests' controllers. */
+    private static AtomicBoolean failAJoinersSender(Trio trio) {
+        AtomicBoolean failed = new AtomicBoolean();
+        CodeInjectionForTesting.put(SENDING, (leader, _, args) -> {
+            if (args[0] instanceof AppendEntriesRequestProto request
+                    && request.getInitializing()
+                    && IntStream.range(0, 3)
+                            .anyMatch(member -> Files.exists(trio.data(member).resolve("runs/" + leader)))
+                    && failed.compareAndSet(false, true)) {
+                throw new IllegalStateException("the sender fails");
+            }
+            return true;
+        });
+        return failed;
+    }
+
+    private RaftMember start(String id, Generation generation) throws IOException {
+        String address = generation.founders().get(RaftIds.nameOf(id) + "_1");
+        return RaftMember.start(id, address, generation, dir.resolve(id), new Replica(), 1000, null);
+    }
+
+    private static String address() {
+        return "127.0.0.1:" + Trio.freePort();
+    }
+}
