@@ -33,3 +33,10 @@ the last voters must include someone who was heard and whose disk is whole: one 
 
 ## What is left
 If two stop at the same moment and one stays down, nobody had time to log it, and the argument above applies. That still needs `controllers recover`.
+
+## Routers and agents that start meanwhile
+They served nothing. A node that starts from the last table or orders that it held is, to the stores, a node that was paused, and the fences already allow for any pause.
+Asking a peer would have needed no disk, but a router learns its peers from the table. So each keeps a file, unsynced and off the path of a confirmation.
+
+A router that is off the roll is not like a paused one, since contract no longer waits for it. It deletes the file before it tries to leave, and writes it back only if
+no controller can have heard it. The controllers' first answer replaces what was recalled, whatever its revision, or a folder from another cluster would stick.

@@ -2,6 +2,7 @@ package dev.switchback.agent;
 
 import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.node.LastKnown;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
@@ -44,6 +45,8 @@ final class ControllerLink implements AutoCloseable {
     private volatile @Nullable URI leader;
     private volatile long leaderHeardNanos = System.nanoTime();
     private volatile Orders held = new Orders(0, List.of(), List.of());
+    private final LastKnown<Orders> lastKnown;
+    private boolean answered;
     private boolean connected = true;
 
     ControllerLink(NodeConfig config, List<String> near, Shards shards, Signal news) {
@@ -51,6 +54,7 @@ final class ControllerLink implements AutoCloseable {
         this.near = near;
         this.shards = shards;
         this.news = news;
+        this.lastKnown = new LastKnown<>(config, Orders.class);
         this.trials = new Trials(shards::reaches);
     }
 
@@ -128,8 +132,10 @@ final class ControllerLink implements AutoCloseable {
     }
 
     private synchronized void accept(Orders orders) {
-        if (orders.revision() > held.revision() || !shards.hasOrders()) {
+        if (orders.revision() > held.revision() || !answered) {
+            answered = true;
             held = orders;
+            lastKnown.keep(orders);
             shards.obey(orders);
         }
     }
@@ -140,6 +146,9 @@ final class ControllerLink implements AutoCloseable {
             LOG.warn("a controller refuses this agent: {}", failure.getMessage());
         }
         connected = !refused;
+        if (!answered && !refused) {
+            lastKnown.recall().ifPresent(shards::obey);
+        }
     }
 
     private void reportToListed(ReportLine controller) {
@@ -186,5 +195,6 @@ final class ControllerLink implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        lastKnown.flush();
     }
 }

@@ -59,9 +59,10 @@ final class NodeVerbs {
 
         abstract AutoCloseable start(NodeConfig config) throws Exception;
 
+        abstract @Nullable Path data();
+
         @Override
         final ExitCode run() {
-
             Switchback.Cluster cluster = root().cluster();
             URI url = root().nodeUrl(Objects.requireNonNullElse(listen, "127.0.0.1:" + defaultPort));
             NodeTls tls = tlsOptions.read(
@@ -75,7 +76,8 @@ final class NodeVerbs {
                     cluster.controllers(),
                     cluster.token(),
                     secondToken == null ? null : Switchback.readToken(secondToken),
-                    tls);
+                    tls,
+                    data());
             try (RunningNodes nodes = new RunningNodes()) {
                 nodes.start(role, config, () -> start(config));
                 output().result(() -> config + " is running", Map.of("name", name, "role", role, "url", url));
@@ -109,6 +111,11 @@ final class NodeVerbs {
         }
 
         @Override
+        Path data() {
+            return data;
+        }
+
+        @Override
         AutoCloseable start(NodeConfig config) throws Exception {
             if (!peers.containsKey(name)) {
                 throw misuse("--peers must include this controller, " + name);
@@ -132,8 +139,27 @@ final class NodeVerbs {
         }
     }
 
+    /** A node that needs no folder, and with one can start while the controllers are down. */
+    abstract static class ServingVerb extends NodeVerb {
+        @Option(
+                names = "--data",
+                paramLabel = "DIR",
+                description = "A folder that lets it start while no controller answers (SWITCHBACK_DATA).")
+        private @Nullable Path data;
+
+        ServingVerb(String role, int defaultPort) {
+            super(role, defaultPort);
+        }
+
+        @Override
+        @Nullable
+        Path data() {
+            return root().nodeData(data).orElse(null);
+        }
+    }
+
     @CommandLine.Command(name = "router", description = "Run one router.")
-    static final class Router extends NodeVerb {
+    static final class Router extends ServingVerb {
         @Option(
                 names = "--sql-listen",
                 paramLabel = "HOST:PORT",
@@ -173,7 +199,7 @@ final class NodeVerbs {
             name = "agent",
             description =
                     "Run one agent. It reads passwords from its pgpass file, and from $SWITCHBACK_SEARCH_PASSFILE.")
-    static final class Agent extends NodeVerb {
+    static final class Agent extends ServingVerb {
         @Option(names = "--near", split = ",", paramLabel = "SHARD", description = "Shards that it should serve first.")
         private @Nullable List<String> near;
 

@@ -89,23 +89,24 @@ final class Serve extends Verb {
 
     private void start(LoneProcess process, RunningNodes nodes) {
         LoneProcess.Addresses at = process.addresses();
-        NodeConfig controller = config(CONTROLLER, at.controller());
+        NodeConfig controller = config(process, CONTROLLER, at.controller());
         nodes.start(
                 "controller",
                 controller,
                 () -> ControllerNode.start(controller, process.data(CONTROLLER), Map.of(CONTROLLER, at.raft()), null));
-        NodeConfig agent = config("agent-0", at.agent());
+        NodeConfig agent = config(process, "agent-0", at.agent());
         nodes.start(
                 "agent", agent, () -> AgentNode.start(agent, List.of(), new PostgresDriver(), new OpenSearchDriver()));
-        NodeConfig router = config("router-0", at.router());
+        NodeConfig router = config(process, "router-0", at.router());
         URI sql = onLoopback(at.sql());
         SqlPort.Options port = new SqlPort.Options(new InetSocketAddress(sql.getHost(), sql.getPort()), Map.of());
         nodes.start("router", router, () -> RouterNode.start(router, port));
     }
 
-    private NodeConfig config(String name, String address) {
+    private NodeConfig config(LoneProcess process, String name, String address) {
         Switchback.Cluster cluster = root().cluster();
-        return new NodeConfig(name, onLoopback(address), cluster.controllers(), cluster.token());
+        return new NodeConfig(
+                name, onLoopback(address), cluster.controllers(), cluster.token(), null, null, process.data(name));
     }
 
     private static URI onLoopback(String address) {

@@ -177,6 +177,10 @@ final class Switchback {
         return surroundings.file(authorities, "SWITCHBACK_TLS_CA");
     }
 
+    Optional<Path> nodeData(@Nullable Path flag) {
+        return surroundings.file(flag, "SWITCHBACK_DATA");
+    }
+
     /** Empty where the JVM's own authorities serve. */
     Optional<SSLContext> trust() {
         return authorities().map(file -> Trust.in(file).context());

@@ -59,6 +59,8 @@ final class JavaNodes implements Launcher {
         // The caller's variables may name another cluster, or another database's password.
         command.environment().keySet().removeIf(name -> name.startsWith("SWITCHBACK_") || name.startsWith("PG"));
         command.environment().put("PGPASSFILE", folder.pgpass().toString());
+        // Not a flag, which an earlier build would refuse.
+        command.environment().put("SWITCHBACK_DATA", folder.data(node.name()).toString());
         for (String variable : AGENTS_FILES) {
             String file = System.getenv().getOrDefault(variable, "");
             if (!file.isEmpty()) {

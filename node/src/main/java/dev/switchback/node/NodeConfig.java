@@ -2,6 +2,7 @@ package dev.switchback.node;
 
 import dev.switchback.protocol.ApiClient;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param controllers the HTTP addresses of all controllers
  * @param token the cluster's own, which this node accepts and presents to others
  * @param secondToken accepted too, while the cluster's token is being changed
+ * @param data where a router or an agent keeps its {@link LastKnown}
  */
 public record NodeConfig(
         String name,
@@ -20,10 +22,11 @@ public record NodeConfig(
         List<URI> controllers,
         String token,
         @Nullable String secondToken,
-        @Nullable NodeTls tls) {
+        @Nullable NodeTls tls,
+        @Nullable Path data) {
 
     public NodeConfig(String name, URI listen, List<URI> controllers, String token) {
-        this(name, listen, controllers, token, null, null);
+        this(name, listen, controllers, token, null, null, null);
     }
 
     /** For this node's calls to others. */

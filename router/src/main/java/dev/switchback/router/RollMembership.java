@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.node.LastKnown;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Done;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -28,6 +30,8 @@ final class RollMembership {
 
     private enum Standing {
         JOINING,
+        /** Serves by the table of its last run, and still has to join. */
+        RECALLING,
         ON_ROLL,
         RETIRED,
         STOPPING
@@ -36,15 +40,18 @@ final class RollMembership {
     private final NodeConfig config;
     private final Routes routes;
     private final Revocations revocations;
+    private final LastKnown<RoutingTable> lastKnown;
     private final AtomicReference<Standing> standing = new AtomicReference<>(Standing.JOINING);
     private final Thread watcher = Thread.ofPlatform().name("roll").daemon().unstarted(this::follow);
     private final List<URI> controllerOrder;
     private ApiClient controllers;
+    private boolean retired;
 
     RollMembership(NodeConfig config, Routes routes) {
         this.config = config;
         this.routes = routes;
         this.revocations = new Revocations(config, routes);
+        this.lastKnown = new LastKnown<>(config, RoutingTable.class);
         this.controllerOrder = new ArrayList<>(config.controllers());
         // Any controller serves watches, so the routers spread over them.
         Collections.rotate(controllerOrder, config.name().hashCode());
@@ -56,12 +63,13 @@ final class RollMembership {
     }
 
     boolean isServing() {
-        return standing.get() == Standing.ON_ROLL;
+        Standing now = standing.get();
+        return now == Standing.ON_ROLL || now == Standing.RECALLING;
     }
 
     void requireServing() {
         switch (Objects.requireNonNull(standing.get())) {
-            case ON_ROLL -> {}
+            case ON_ROLL, RECALLING -> {}
             case JOINING -> throw unavailable("not_ready", "has not yet reached the controllers");
             case RETIRED -> throw unavailable("router_retired", "was retired, and must be restarted to serve again");
             case STOPPING -> throw unavailable("stopping", "is shutting down");
@@ -76,6 +84,9 @@ final class RollMembership {
     /** Only for a router that has nothing in flight: once it is off the roll, contract no longer waits for it. */
     void leave() throws InterruptedException {
         watcher.join();
+        // Nothing waits for a router that is off the roll, so it must join before it serves again.
+        lastKnown.forget();
+        boolean stillOnRoll = !retired && routes.revision() > 0;
         // A router that never got a table has already tried the controllers for as long as it ran.
         long deadline = System.nanoTime() + (routes.revision() == 0 ? 0 : LEAVE_PATIENCE.toNanos());
         while (true) {
@@ -83,7 +94,12 @@ final class RollMembership {
                 controllers.post(RouterCall.LEAVE, call(), Done.class, CALL_TIMEOUT);
                 return;
             } catch (ProblemException failed) {
+                stillOnRoll &= failed.problem().status() == 503;
                 if (failed.problem().status() < 500 || System.nanoTime() - deadline > 0) {
+                    if (stillOnRoll) {
+                        lastKnown.keep(routes.table());
+                        lastKnown.flush();
+                    }
                     LOG.warn(
                             "{} may still be on the roll; restart it or retire it: {}",
                             config.name(),
@@ -99,9 +115,9 @@ final class RollMembership {
         String lastFailure = "";
         while (standing.get() == Standing.JOINING || isServing()) {
             try {
-                if (isServing()) {
+                if (standing.get() == Standing.ON_ROLL) {
                     watch();
-                } else {
+                } else if (standing.get() != Standing.STOPPING) {
                     join();
                 }
                 lastFailure = "";
@@ -113,20 +129,38 @@ final class RollMembership {
                 if (failed instanceof ProblemException known
                         && known.problem().status() == 410
                         && standing.compareAndSet(Standing.ON_ROLL, Standing.RETIRED)) {
+                    retired = true;
+                    lastKnown.forget();
                     LOG.warn("{} was retired, and serves nothing more", config.name());
                 } else if (!failure.equals(lastFailure) && standing.get() != Standing.STOPPING) {
                     LOG.warn("out of touch with the controllers: {}", failed.getMessage());
                 }
                 lastFailure = failure;
+                if (standing.get() == Standing.JOINING && !isRefusal(failed)) {
+                    lastKnown.recall().ifPresent(this::serveBy);
+                }
                 revocations.askAnAgent();
                 turnToNextController();
             }
         }
     }
 
+    private static boolean isRefusal(RuntimeException failure) {
+        return failure instanceof ProblemException known && known.problem().status() < 500;
+    }
+
+    private void serveBy(RoutingTable recalled) {
+        routes.offer(recalled);
+        standing.compareAndSet(Standing.JOINING, Standing.RECALLING);
+    }
+
+    /** A recalled table confirms nothing, and gives way to any answer, since it may be another cluster's. */
     private void join() {
-        routes.offer(controllers.post(RouterCall.JOIN, call(), RoutingTable.class, CALL_TIMEOUT));
-        if (standing.compareAndSet(Standing.JOINING, Standing.ON_ROLL)) {
+        RouterCall call = new RouterCall(config.name(), config.listen().toString(), Map.of(), 0);
+        routes.replace(controllers.post(RouterCall.JOIN, call, RoutingTable.class, CALL_TIMEOUT));
+        lastKnown.keep(routes.table());
+        if (standing.compareAndSet(Standing.JOINING, Standing.ON_ROLL)
+                || standing.compareAndSet(Standing.RECALLING, Standing.ON_ROLL)) {
             LOG.info("{} is on the roll", config);
         }
     }
@@ -137,6 +171,9 @@ final class RollMembership {
         routes.offer(routes.tokensToTellBefore(table)
                 .map(held -> controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
                 .orElse(table));
+        if (routes.revision() > call.revision()) {
+            lastKnown.keep(routes.table());
+        }
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()
                 || (table.revision() == call.revision() && routes.aheadOfControllers())) {

@@ -99,12 +99,16 @@ final class Routes {
      */
     synchronized void offer(RoutingTable offered) {
         if (offered.revision() > table.revision()) {
-            keyring = new Keyring(offered.tokens());
-            tokens = tokens.with(offered);
-            table = offered;
-            aheadOfControllers = false;
-            watchers.forEach(Runnable::run);
+            replace(offered);
         }
+    }
+
+    synchronized void replace(RoutingTable offered) {
+        keyring = new Keyring(offered.tokens());
+        tokens = tokens.with(offered);
+        table = offered;
+        aheadOfControllers = false;
+        watchers.forEach(Runnable::run);
     }
 
     /** It only takes away: what a restore of the controllers has revived, they must hear of from this router first. */

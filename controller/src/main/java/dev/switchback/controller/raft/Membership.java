@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -104,7 +105,9 @@ public final class Membership {
                     case SILENT ->
                         Stream.of(Blocker.of(
                                 "controller_silent",
-                                member.name() + " does not answer; control steps go on while a majority keep running",
+                                member.name() + " does not answer"
+                                        + (hasLostItsVote(member.name()) ? ", and has no vote until it is back" : "")
+                                        + "; control steps go on while a majority keep running",
                                 wayBackFor(member.name())));
                     case WAITING, REJOINING ->
                         Stream.of(Blocker.of(
@@ -114,6 +117,12 @@ public final class Membership {
                                         + member.address()));
                 })
                 .toList();
+    }
+
+    private boolean hasLostItsVote(String name) {
+        List<Set<String>> voters = latest.self().voters();
+        return voters.size() == 1
+                && !RaftIds.namesOf(voters.getFirst().stream()).contains(name);
     }
 
     private String wayBackFor(String silent) {

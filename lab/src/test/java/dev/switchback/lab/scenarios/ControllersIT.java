@@ -1,12 +1,14 @@
 package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,6 +40,43 @@ class ControllersIT extends OperationsScenario {
         MigrationStatus status = awaitRestAt(Phase.WINDOW);
         assertThat(status.slicesCutOver()).isEqualTo(status.slices());
         assertThat(operator.run("history", migration).output()).contains("cutover_reported");
+    }
+
+    @Test
+    void withOneDeadASecondCrashesAndARollbackIsTaken() throws Exception {
+        start("--wait");
+        run("cutover");
+        cluster.kill("controller-0");
+        await(
+                "it has lost its vote",
+                () -> operator.attempt("controllers").output().contains("has no vote"));
+
+        try (var _ = cluster.runInstead("controller-1", _ -> {})) {
+            await(
+                    "the two take a rollback",
+                    () -> operator.attempt("rollback", migration).exitCode() == 0);
+            assertThat(status().slicesCutOver()).isZero();
+        }
+        cluster.restartWhatIsDown();
+    }
+
+    @Test
+    void routersAndAgentsThatRestartWithNoControllerServe() throws Exception {
+        start("--wait");
+        run("cutover");
+        putUntilAcknowledged(ANN, 1);
+        cluster.kill(CONTROLLERS);
+
+        try (var _ = runAgain("router-0");
+                var _ = runAgain("agent-0");
+                var _ = runAgain("agent-1")) {
+            await("the router listens", () -> catchThrowable(() -> records.get(ANN)) == null);
+            assertThat(putUntilAcknowledged(ANN, 2).layout()).isEqualTo(migration);
+        }
+
+        cluster.restartWhatIsDown();
+        run("rollback");
+        assertThat(putUntilAcknowledged(ANN, 3).layout()).isNotEqualTo(migration);
     }
 
     @Test
@@ -143,6 +182,14 @@ class ControllersIT extends OperationsScenario {
         assertThat(operator.run("tokens").output()).doesNotContain(migration);
         assertThat(revoked.get(ANN).status()).isEqualTo(401);
         putUntilAcknowledged(ANN, 2);
+    }
+
+    private AutoCloseable runAgain(String node) throws IOException {
+        return cluster.runInstead(node, command -> {
+            command.environment().put("SWITCHBACK_DATA", cluster.disk(node));
+            command.environment()
+                    .put("PGPASSFILE", cluster.folder().resolve("pgpass").toString());
+        });
     }
 
     private void expectCutoverKept(Epoch lost) {
