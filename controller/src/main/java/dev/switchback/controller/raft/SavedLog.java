@@ -70,7 +70,9 @@ record SavedLog(Position position, State state) {
             }
         }
         Set<String> members = new TreeSet<>(founders);
-        members.addAll(voters);
+        if (!founders.isEmpty()) {
+            members.addAll(voters);
+        }
         return new SavedLog(
                 new Position(
                         generation.number(),
