@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanDraft;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import java.sql.SQLException;
 import java.util.List;
@@ -170,6 +171,41 @@ class DraftsTest {
                     .forEach((values, rule) -> assertThatThrownBy(
                                     () -> rig.database.write("INSERT INTO profiles VALUES (" + values + ")"))
                             .hasMessageContaining(rule));
+        }
+    }
+
+    @Test
+    void rowsThatReferToAShortListAreNotMadeItsRecords() throws SQLException {
+        try (Rig rig = shop("teams")) {
+            rig.database.alter("""
+                    CREATE TABLE members (team int REFERENCES teams, person int REFERENCES people, PRIMARY KEY (team, person));
+                    CREATE TABLE points (team int REFERENCES teams, n int, PRIMARY KEY (team, n));
+                    CREATE TABLE mottos (team int PRIMARY KEY REFERENCES teams);
+                    INSERT INTO points SELECT 1, generate_series(1, 500); ANALYZE teams, people, points""");
+            PlanDraft.Found found = rig.find("ALTER TABLE teams ALTER id TYPE bigint");
+
+            assertThat(found.dataset().tables()).map(TableSpec::name).containsExactly("teams", "mottos");
+            assertThat(found.notes()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aPartitionedTableKeepsAKeyThatIsCheckedAtCommitAndGetsNoNewOne() throws SQLException {
+        try (Rig rig = shop("events")) {
+            rig.database.alter("ALTER TABLE events ALTER CONSTRAINT events_person_fkey DEFERRABLE INITIALLY DEFERRED");
+            Plan another = rig.adopt()
+                    .draft("ALTER TABLE events ADD FOREIGN KEY (id) REFERENCES teams DEFERRABLE INITIALLY DEFERRED");
+            assertThatThrownBy(() -> rig.rehearse(another)).hasMessageContaining("checked at commit");
+
+            rig.expand(rig.draft("ALTER TABLE events PARTITION BY LIST (kind)"));
+            int id = 100;
+            for (Runnable step : List.<Runnable>of(() -> {}, () -> rig.copy().verify(), rig::cutOver, rig::rollBack)) {
+                step.run();
+                rig.database.write("""
+                        BEGIN; INSERT INTO events VALUES (%1$d, %1$d, now(), 'Early');
+                        INSERT INTO people (id, name) VALUES (%1$d, 'Late'); COMMIT""".formatted(id++));
+            }
+            assertThat(rig.verify().mirror().faults()).isEmpty();
         }
     }
 }

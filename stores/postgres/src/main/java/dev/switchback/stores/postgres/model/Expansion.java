@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
@@ -106,7 +107,11 @@ public record Expansion(
         Map<String, List<String>> recordKeys = new LinkedHashMap<>();
         StringBuilder forTheCopy = new StringBuilder();
         for (TableSpec spec : plan.tables()) {
-            Table table = newTable(session, Staging.staged(session, staging.replacements(), spec), refusals);
+            Table table = newTable(
+                    session,
+                    Staging.staged(session, staging.replacements(), spec),
+                    old.isOnlyAlteredBy(plan),
+                    refusals);
             List<String> key = table.recordKey(spec);
             recordKeys.put(table.name(), key);
             heldBack.addAll(table.foreignKeys());
@@ -166,14 +171,27 @@ public record Expansion(
 
     /** One of the tables that the plan's SQL has just made. */
     public static Table newTable(Session session, TableSpec spec, Refusals refusals) {
+        return newTable(session, spec, false, refusals);
+    }
+
+    public static Blocker checkedAtCommit(String constraint) {
+        return Blocker.of(
+                "unsupported_table",
+                "the constraint " + constraint + " is checked at commit, where a misfit would fail a valid write",
+                "make it INITIALLY IMMEDIATE");
+    }
+
+    /** The foreign keys of one that {@code isATwin} are left to the rehearsal, which knows those of the real table. */
+    private static Table newTable(Session session, TableSpec spec, boolean isATwin, Refusals refusals) {
         Table table = Table.find(session, spec.name())
                 .orElseThrow(() -> ProblemException.refused(
                         "no_such_table", "create does not make the table " + spec.name(), "add its CREATE TABLE"));
-        table.deferredConstraints()
-                .forEach(name -> refusals.add(
-                        "unsupported_table",
-                        "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
-                        "make it INITIALLY IMMEDIATE"));
+        table.deferredConstraints().stream()
+                .filter(name -> !isATwin
+                        || table.foreignKeys().stream()
+                                .noneMatch(key -> key.name().equals(name)))
+                .map(Expansion::checkedAtCommit)
+                .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
         session.texts(new SqlTemplate().render("codegen/capture/partitions#own_rules"), table.name())
                 .forEach(rule -> refusals.add(
                         "unsupported_table",

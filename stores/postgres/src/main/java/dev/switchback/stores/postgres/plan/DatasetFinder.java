@@ -25,11 +25,13 @@ import java.util.Objects;
  */
 public final class DatasetFinder {
     private static final int LONGEST_NAME = 36;
+    private static final int MOST_ROWS_A_RECORD = 100;
 
     private final Session session;
     private final PlanDraft.Search search;
     private final DraftedSql sql;
     private final DraftNames names;
+    private final List<Table> named;
     private final List<String> notes = new ArrayList<>();
 
     /** A table, with the columns that hold its record's key. */
@@ -42,6 +44,7 @@ public final class DatasetFinder {
         this.search = search;
         this.sql = DraftedSql.of(search.alter().strip());
         this.names = new DraftNames(session);
+        this.named = sql.tables(session);
     }
 
     public static PlanDraft.Found find(Session session, PlanDraft.Search search) {
@@ -49,7 +52,7 @@ public final class DatasetFinder {
     }
 
     private PlanDraft.Found find() {
-        List<Table> named = sql.tables(session);
+
         for (Map.Entry<String, Layout> adopted : search.adopted().entrySet()) {
             List<TableSpec> specs = adopted.getValue().tables();
             List<String> tables = adopted.getValue().holdsAGroup()
@@ -66,7 +69,7 @@ public final class DatasetFinder {
                             + " has several shards, and only you know which rule places the rows",
                     "adopt the tables with a dataset file that has a placement, and run this again");
         }
-        Map<String, Member> family = familyWith(named);
+        Map<String, Member> family = familyOfAll();
         Map<Column, String> followers = followers(family.keySet());
         Table root = family.values().iterator().next().table();
         List<TableSpec> specs = family.values().stream()
@@ -92,7 +95,7 @@ public final class DatasetFinder {
                 notes);
     }
 
-    private Map<String, Member> familyWith(List<Table> named) {
+    private Map<String, Member> familyOfAll() {
         return named.stream()
                 .map(this::familyOf)
                 .filter(family -> family.keySet().containsAll(namesOf(named)))
@@ -120,7 +123,8 @@ public final class DatasetFinder {
                     List<String> key = member.key().stream()
                             .map(column -> referring(reference, column))
                             .toList();
-                    if (fitsInRecords(child, key, root)) {
+                    if (fitsInRecords(child, key, root)
+                            && (namesOf(named).contains(child.name()) || belongsTo(child, root))) {
                         join(new Member(child, key), root, family);
                     }
                 }
@@ -136,6 +140,21 @@ public final class DatasetFinder {
                 && !child.partitioned()
                 && !child.belongsToADataset()
                 && root.exactColumn(child.shortName()).isEmpty();
+    }
+
+    /**
+     * Writers of one record wait for each other. So the rows that refer to a short list, such as of groups or of countries, must not
+     * become its records: unrelated transactions would queue and deadlock.
+     */
+    private boolean belongsTo(Table child, Table root) {
+        List<String> parents = child.foreignKeys().stream()
+                .filter(key -> key.columns().stream()
+                        .allMatch(column -> child.column(column).notNull()))
+                .map(Table.ForeignKey::parent)
+                .filter(parent -> !parent.equals(child.name()) && !parent.equals(root.name()))
+                .toList();
+        return child.rows() <= MOST_ROWS_A_RECORD * Math.max(1, root.rows())
+                && Table.findAll(session, parents).stream().noneMatch(other -> other.rows() > root.rows());
     }
 
     /** The columns of these tables that refer to a retyped one, each with the statement that retypes it too. */

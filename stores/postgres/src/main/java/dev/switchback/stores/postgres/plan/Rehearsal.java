@@ -140,6 +140,7 @@ public record Rehearsal(
         Refusals refusals = new Refusals();
         safeguards.rowsStayHidden(refusals);
         safeguards.triggersFireOnce(refusals);
+        safeguards.noNewKeyWaitsForCommit(expansion, refusals);
         refusals.throwIfAny();
     }
 

@@ -3,8 +3,10 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
@@ -56,5 +58,30 @@ record Safeguards(Session session, List<Table> giving, Collection<String> newTab
                                 pair
                                         + ", so its work would be done twice for each write, and again for each copied row",
                                 "give the new table the old one's name, and cutover carries the trigger over; or create it disabled, and enable it at contract"));
+    }
+
+    /** A key that the replaced table has too can fail only a commit that would fail anyway. */
+    void noNewKeyWaitsForCommit(Expansion expansion, Refusals refusals) {
+        expansion.heldBack().stream()
+                .filter(key -> SqlText.keywordsOnly(key.definition()).contains(" INITIALLY DEFERRED"))
+                .filter(key -> expansion.newTables().contains(key.parent()) || !isDeferredOnTheOldTable(key))
+                .map(key -> Expansion.checkedAtCommit(key.name()))
+                .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
+    }
+
+    private boolean isDeferredOnTheOldTable(Table.ForeignKey key) {
+        return giving.stream()
+                .anyMatch(old -> old.foreignKeys().stream()
+                        .anyMatch(own -> old.deferredConstraints().contains(own.name())
+                                && ends(own).equals(ends(key))));
+    }
+
+    /** Without schemas, since a rehearsal's tables are copies. */
+    private List<Object> ends(Table.ForeignKey key) {
+        return List.of(
+                Table.require(session, key.table()).shortName(),
+                key.columns(),
+                Table.require(session, key.parent()).shortName(),
+                key.parentColumns());
     }
 }

@@ -114,7 +114,9 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
                 .with("isGroup", blueprint.isOfAGroup())
-                .with("landLone", blueprint.isOfAGroup() ? "false" : template().fill("${code}.land_lone(_link, _parcel)"))
+                .with(
+                        "landLone",
+                        blueprint.isOfAGroup() ? "false" : template().fill("${code}.land_lone(_link, _parcel)"))
                 .with("tablesOfKeys", records.tablesOfKeys())
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
