@@ -5,6 +5,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Naming;
@@ -13,6 +14,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,6 +58,26 @@ final class AlterOptions {
                                             .map(TableSpec::name)
                                             .toList()) + " as the dataset " + toAdopt.name() + "; 'switchback release "
                             + toAdopt.name() + "' undoes that");
+            if (toAdopt.tables().size() > 1) {
+                verb.output().note(DatasetVerbs.RECORD_LOCKS);
+            }
+        }
+
+        /** A start that is refused leaves the tables as it found them. */
+        CommandReply start(Verb verb, Supplier<CommandReply> starting) {
+            adopt(verb);
+            try {
+                return starting.get();
+            } catch (ProblemException failure) {
+                if (toAdopt != null && ExitCode.of(failure.problem()) == ExitCode.REFUSED) {
+                    verb.output()
+                            .note(verb.controllers()
+                                    .send(new Command.Release(toAdopt.name()), false)
+                                    .message());
+                    new Waiting(verb, null).untilAtRest(() -> DatasetVerbs.look(verb, toAdopt.name()));
+                }
+                throw failure;
+            }
         }
     }
 

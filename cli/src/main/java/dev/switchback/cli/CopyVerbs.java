@@ -60,10 +60,7 @@ final class CopyVerbs {
 
         @Override
         CommandReply commit(Command command) {
-            if (drafted != null) {
-                drafted.adopt(this);
-            }
-            return super.commit(command);
+            return drafted == null ? super.commit(command) : drafted.start(this, () -> super.commit(command));
         }
 
         /** No gate of the start can be asked before the adoption. */

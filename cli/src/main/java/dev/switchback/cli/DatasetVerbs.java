@@ -18,6 +18,10 @@ import picocli.CommandLine.Parameters;
 
 /** The verbs that take a dataset on, and let it go. */
 final class DatasetVerbs {
+    static final String RECORD_LOCKS =
+            "note: a write to any row of a record now locks the whole record until commit, so two transactions that"
+                    + " write its rows in different orders can deadlock (40P01); have them lock the root row first, or retry";
+
     private DatasetVerbs() {}
 
     static Sighting<Optional<DatasetStatus>> look(Verb verb, String dataset) {
@@ -68,9 +72,7 @@ final class DatasetVerbs {
             DatasetStatus status = stillAdopted(dataset, watch(receipt, dataset));
             output().result(() -> StatusText.dataset(status), receipt, status);
             if (hasFurtherTables) {
-                output().note(
-                                "note: a write to any row of a record now locks the whole record until commit, so two transactions that"
-                                        + " write its rows in different orders can deadlock (40P01); have them lock the root row first, or retry");
+                output().note(RECORD_LOCKS);
             }
             return MigrationVerb.doneIf(status.blockers().isEmpty());
         }

@@ -104,7 +104,7 @@ final class HandoffVerbs {
     @CommandLine.Command(name = "contract", description = "Drop the old layout for good, and wait until it is gone.")
     static final class Contract extends MigrationVerb.Named {
         private static final Set<String> ENDED_BY_APPROVING =
-                Set.of("not_verified_since_cutover", "verdict_void", "not_approved", "router_unconfirmed");
+                Set.of("not_verified_since_cutover", "verdict_void", "not_approved", "not_seen", "router_unconfirmed");
 
         @Option(
                 names = {"-y", "--yes"},

@@ -3,6 +3,7 @@ package dev.switchback.cli.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,5 +52,14 @@ class RedactedUrlTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> RedactedUrl.parse(typed))
                 .withMessageNotContaining("secret");
+    }
+
+    @Test
+    void aPasswordIsKeptForItsOwnHostsAlone() {
+        assertThat(RedactedUrl.pgpassLines("postgres://app:a+b%40c:d%5C@one,two:6432/shop"))
+                .containsExactly("one:5432:*:app:a+b@c\\:d\\\\", "two:6432:*:app:a+b@c\\:d\\\\");
+        assertThat(RedactedUrl.pgpassLines("postgresql://app@one/shop?sslmode=require&password=x"))
+                .containsExactly("one:5432:*:*:x");
+        assertThat(RedactedUrl.pgpassLines("postgresql://app@one/shop")).isEmpty();
     }
 }
