@@ -29,5 +29,5 @@ It does show how the throttle meets noise that it did not cause. It raised its t
 | The leader loses power; 8 s later a second controller does, and is restarted | 0 | p99 as before. The two had a new generation 4.6 s after the restart. |
 | Half of the routers are cut off for 15 s | About 11,500, over 33 s | Medians of up to 25 s |
 
-Nearly all of the last row got no reply at all. The load generator goes on sending to a silent router until each request times out, so that row measures it more than the product.
-It must turn away from a silent router, as a client or a balancer would, before a larger run can answer the question.
+Nearly all of the last row got no reply at all. The load generator went on sending to a silent router until each request timed out, so that row measures it more than the product.
+`drive` now passes over a router that has been silent for a second, as a balancer would.

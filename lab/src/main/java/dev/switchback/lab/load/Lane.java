@@ -42,6 +42,7 @@ final class Lane {
     private final String authorization;
     private final Consumer<Exchange> sink;
     private final ObjLongConsumer<String> failures;
+    private final SilentRouters silent;
     private final Map<String, String> layoutNames = new HashMap<>();
     private @Nullable Crowd crowd;
 
@@ -52,7 +53,9 @@ final class Lane {
             IntFunction<String> pathOfKey,
             String token,
             Consumer<Exchange> sink,
-            ObjLongConsumer<String> failures) {
+            ObjLongConsumer<String> failures,
+            SilentRouters silent) {
+        this.silent = silent;
         this.pathOfKey = pathOfKey;
         this.failures = failures;
         this.context = context;
@@ -104,6 +107,7 @@ final class Lane {
         void start(List<URI> routers) {
             URI router = routers.getFirst();
             sent = System.nanoTime();
+            silent.asked(router, sent);
             open(new RequestOptions()
                             .setMethod(HttpMethod.valueOf(request.kind().name()))
                             .setSsl("https".equals(router.getScheme()))
@@ -111,7 +115,8 @@ final class Lane {
                             .setPort(router.getPort())
                             .setURI(pathOfKey.apply(request.key()))
                             .setTimeout(TIMEOUT_MILLIS))
-                    .onComplete(this::send, neverSent -> {
+                    .onComplete(http -> send(router, http), neverSent -> {
+                        silent.ended(router);
                         if (routers.size() > 1) {
                             start(routers.subList(1, routers.size()));
                         } else {
@@ -120,7 +125,7 @@ final class Lane {
                     });
         }
 
-        private void send(HttpClientRequest http) {
+        private void send(URI router, HttpClientRequest http) {
             http.putHeader("Authorization", authorization);
             if (request.condition() == Exchange.IF_ABSENT) {
                 http.putHeader("If-None-Match", "*");
@@ -138,6 +143,7 @@ final class Lane {
             sent = System.nanoTime();
             http.send(body)
                     .compose(response -> response.body().map(reply -> answered(response, reply)))
+                    .andThen(_ -> silent.ended(router))
                     .onComplete(sink::accept, lost -> unanswered(504, lost));
         }
 

@@ -68,7 +68,9 @@ public final class Load extends Traffic {
     private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
     private final Map<String, String> layoutsByNumber = new ConcurrentHashMap<>();
     private volatile int lastWrittenKey = 1;
+    private final SilentRouters silent = new SilentRouters();
     private volatile boolean balanced;
+    private volatile boolean passesOverSilent;
 
     private Load(FleetInfo fleet, Employees employees, LayoutStores stores, String recordsPath, HttpVersion protocol) {
         this(fleet, employees, stores, recordsPath, protocol, CORES_PER_LANE);
@@ -96,7 +98,8 @@ public final class Load extends Traffic {
                 key -> recordsPath + employees.keys().of(key),
                 token,
                 this::record,
-                this::noteFailure)));
+                this::noteFailure,
+                silent)));
         // One deployment, because its instances each get a loop of their own, and separate deployments may not.
         vertx.deployVerticle(lane, new DeploymentOptions().setInstances(loops)).await();
     }
@@ -127,6 +130,7 @@ public final class Load extends Traffic {
         Load load = new Load(
                 fleet, employees, LayoutStores.partOfOne(fleet, part), Employees.RECORDS_PATH, HttpVersion.HTTP_2);
         load.balance();
+        load.passesOverSilent = true;
         load.startSending(0);
         return load;
     }
@@ -253,12 +257,13 @@ public final class Load extends Traffic {
             ended(false);
             return;
         }
-        int first = random.nextInt(routers.size());
+        List<URI> usable = passesOverSilent ? silent.without(routers, System.nanoTime()) : routers;
+        int first = random.nextInt(usable.size());
         List<URI> choices = balanced
                 ? List.of(
-                        routers.get(first),
-                        routers.get((first + 1 + random.nextInt(Math.max(1, routers.size() - 1))) % routers.size()))
-                : List.of(routers.get(first));
+                        usable.get(first),
+                        usable.get((first + 1 + random.nextInt(Math.max(1, usable.size() - 1))) % usable.size()))
+                : List.of(usable.get(first));
         lanes.get(random.nextInt(lanes.size())).send(request, choices, due);
     }
 
