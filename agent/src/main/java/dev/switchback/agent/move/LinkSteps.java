@@ -76,16 +76,14 @@ final class LinkSteps {
         if (served) {
             // Only so that searches go on. An index that has not followed by then is compared with the new store.
             requireIndexesFollowed.run();
+            // While both stores are still written. A link that is not served must not stay so for a reader.
+            old.side().outlastReaders(attempt);
             ends.drain(next);
         }
         try (Fences.Hold held = next.fences().hold(locks)) {
             if (served) {
                 // A lost commit gets the old store's word, and every later write meets its rules in the new store.
                 ends.drain(next);
-            }
-            if (served) {
-                // While both stores are still written. A link that is not served must not stay so for a reader.
-                old.side().outlastReaders(attempt);
             }
             held.fences().takeOverRules(locks);
             // Once the old store has passed the epoch, it vouches for no read and serves no list.

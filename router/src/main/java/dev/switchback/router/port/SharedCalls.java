@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Lets sessions that ask the same share one call. Each is answered by a call that began after it asked. */
 final class SharedCalls<T> {
     /** Whoever finds them all taken misses the agent's next round too, which begins before one of them is back. */
-    private static final int UNDER_WAY = 3;
+    private static final int UNDER_WAY = 8;
 
     private final Map<Object, Line<T>> lines = new HashMap<>();
 

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A router's PostgreSQL port. */
 public final class SqlPort {
-    private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    /** Each relays some 20,000 round trips a second, nearly all of it system calls. One starts with its first session. */
+    private static final int EVENT_LOOPS = 8;
+
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration SPARES_PATIENCE = Duration.ofMillis(150);
     private static final Duration LAST_WORDS_PATIENCE = Duration.ofSeconds(1);

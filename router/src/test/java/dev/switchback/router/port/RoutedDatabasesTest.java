@@ -94,8 +94,8 @@ class RoutedDatabasesTest {
                 .<CompletableFuture<?>>mapToObj(_ -> entry.settleReads(false))
                 .toList();
 
-        IntStream.range(0, 3).forEach(_ -> cluster.serve());
-        assertThat(waits).filteredOn(CompletableFuture::isDone).hasSize(3);
+        IntStream.range(0, 8).forEach(_ -> cluster.serve());
+        assertThat(waits).filteredOn(CompletableFuture::isDone).hasSize(8);
 
         cluster.serve();
         assertThat(waits).allMatch(CompletableFuture::isDone);

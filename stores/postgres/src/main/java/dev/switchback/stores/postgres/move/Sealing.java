@@ -102,7 +102,7 @@ public final class Sealing implements CommitMode {
         @Override
         public void commit() {
             if (preparedAs == null) {
-                session.commit("");
+                session.endWith("COMMIT");
             } else {
                 session.endWith(PreparedTransaction.finishing(preparedAs, true));
             }

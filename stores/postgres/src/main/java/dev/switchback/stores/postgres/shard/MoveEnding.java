@@ -61,16 +61,18 @@ public final class MoveEnding {
                     String ending = of(session, datasetShard.names(), installed.tables(), restore);
                     Blueprint blueprint = datasetShard.blueprint(session, installed, layout, List.of());
                     code.prepare(session, blueprint);
-                    session.commit(datasetShard.lock(
-                                    installed.tables(),
-                                    transplant.sequenceNames(),
-                                    DatasetShard.LockMode.EVERYONE,
-                                    attempt)
-                            + ending
-                            + code.activate(blueprint)
-                            + spent.setAside(session)
-                            + DeferredDrops.dropSchemas(datasetShard.names().move())
-                            + code.seal());
+                    datasetShard.commitSwap(
+                            session,
+                            installed.tables(),
+                            transplant.sequenceNames(),
+                            DatasetShard.LockMode.EVERYONE,
+                            attempt,
+                            ending
+                                    + code.activate(blueprint)
+                                    + spent.setAside(session)
+                                    + DeferredDrops.dropSchemas(
+                                            datasetShard.names().move())
+                                    + code.seal());
                     spent.empty(session);
                 });
     }

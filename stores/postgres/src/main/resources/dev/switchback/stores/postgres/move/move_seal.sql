@@ -183,7 +183,7 @@ DECLARE
   _sealed ${code}.sealing := ROW(_link, _run, _xid, array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0'),
                                 CASE WHEN _prepares THEN ${code}.prepared_name(_link, _run, _xid) END, _parcel);
   _ignored text := concat(
-    ${code}.note_changed(_link, _packed.keys::${code}.key[]),
+    ${code}.note_changed(_link, _packed.keys::${code}.key[]), ${hearWarnings},
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout',

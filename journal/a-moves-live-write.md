@@ -1,0 +1,42 @@
+# Making a write in a move cheaper
+
+## Problem
+After cutover a lone routed write cost 10 to 14 plain `UPDATE`s of the servers' CPU. pgbench's TPC-B, with its whole database in a move, ran 464 transactions a second through the port against 15,606
+direct (scale 50, 32 clients, one run on a quiet 32-core machine).
+
+Unless a figure says otherwise it is one run on 7 shared cores at a load of 30 to 90, where everything takes three or four times as long. Those figures rank causes and little more.
+
+## The roofline
+A write in a move stores a row twice, and beside it a version in each store, an entry or a decision, and a journal row in each. That is seven rows and two commits, so about 4 plain `UPDATE`s.
+Before cutover one courier reads, stores and reads back every row of its link, one after another. At some 25 µs for that, TPC-B's four rows allow about 10,000 a second.
+And its `SELECT` waits for a round as its commit does, so 32 clients get 32 transactions in three rounds.
+
+## What each change gave
+
+| Found | Change | By itself |
+|---|---|---|
+| The local fleet tells a router that it has 2 processors, and the port took half of that: one thread. With no move at all, TPC-B ran at 2,892. | Eight threads, which start on need | See the last table |
+| A group put each statement together and planned it at each use. Of one transaction after cutover, reading rows took 7.4 ms, storing them 2.1, and the triggers 1.8. | Each table's statements are branches of one function. Tables whose keys have the same shape share a trigger function. | 1.4, 0.6 and 0.5 ms |
+| Each step of a landing looked in the catalog for keys from other tables | Once for a landing, and again only if there are any | 5 calls became 1; they had taken 0.4 ms |
+| A statement's step was inserted, read and updated | One insert | 0.78 to 0.35 ms |
+| The first write after cutover read `pg_locks` to see that it held the gate | The port says so in a setting | 0.26 ms alone, 1.7 with 32 clients |
+| After cutover a lone write was packed and landed as a set | It packs itself with no statement, and lands as one does before cutover | `bench cost`: 10.4 to 9.1, while before cutover went from 7.5 to 7.2 with no change |
+| Three calls to an agent could be under way, so with 32 sessions most missed a round | Eight | Not timed by itself |
+| Contract held the new store's writers while it shut out the old store's readers, which took 61 of their 93 ms | That comes first | Landings still wait for those 61 ms |
+
+The group's changes together took the servers' CPU for a transaction with 32 clients from 11.8 to 7.3 ms before cutover, and from 35 to 14 after it.
+
+## Plans for a group's tables
+
+| Option | |
+|---|---|
+| Functions for each table | A start would make thousands, and a session that had written 200 tables kept 48 MB. |
+| `PREPARE` from inside a function | They would show in the application's session, go with its `DEALLOCATE ALL`, and cannot see a trigger's rows. |
+| **One function with a branch for each table** | Chosen, and the only one built. A branch is planned when it is first taken, so a session bounds its memory by taking only those of the first 64 tables that it meets. |
+
+The branches are made by the functions that make the other statements, so each is still written once. The new store now takes a parcel table by table, and in one statement only if a rule objects.
+
+## Left, and why
+- **The courier is one line.** To pass that, a transaction of the port's would have to bring its own parcel and land beside the others. That needs a new rule for transactions that share a row, and a model of it. It is not built.
+- The courier measures its records and then reads them again, and each seal of SQL reads `pg_locks`.
+- A lone write after cutover, in µs: the landing 856, the write 764, the seal 324, the look for orphans 188, and the rest of its transaction 243. No one statement stands out any more.
