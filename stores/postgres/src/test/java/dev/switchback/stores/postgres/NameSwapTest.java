@@ -7,9 +7,14 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.plan.Amender;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The application uses the new table from a full cutover, and the old one again after a rollback. */
 class NameSwapTest {
@@ -36,8 +42,9 @@ class NameSwapTest {
             CREATE TABLE orders (LIKE orders INCLUDING DEFAULTS, PRIMARY KEY (id)) PARTITION BY RANGE (id);
             CREATE TABLE early PARTITION OF orders FOR VALUES FROM (1) TO (10)""";
 
-    private final Rig rig =
-            new Rig(SCHEMA, Json.MAPPER.readTree("{\"orders\": [\"id\"], \"notes\": [\"id\"]}")).adopt();
+    private static final JsonNode TABLES = Json.MAPPER.readTree("{\"orders\": [\"id\"], \"notes\": [\"id\"]}");
+
+    private final Rig rig = new Rig(SCHEMA, TABLES).adopt();
 
     NameSwapTest() throws SQLException {}
 
@@ -163,6 +170,34 @@ class NameSwapTest {
         assertThat(keyType(rig.discard())).isEqualTo("integer");
         assertThat(rig.database.texts(rows)).isEqualTo(before);
         rig.database.write("INSERT INTO orders DEFAULT VALUES ON CONFLICT (token) DO NOTHING");
+    }
+
+    @Test
+    void aColumnThatOneShardHasGainedIsAmendedWithItsNotNull() throws SQLException {
+        try (Rig other = new Rig(SCHEMA, TABLES).adopt()) {
+            List<Rig> shards = List.of(rig, other);
+            shards.forEach(each -> each.migrate(each.draft(WIDEN)));
+            rig.database.alter("ALTER TABLE orders ADD rank integer NOT NULL DEFAULT 1");
+
+            DatasetOrders orders = rig.orders();
+            var request = new Inspection.OfAmendment(
+                    new StoreSpec("main", List.of(rig.database.url(), other.database.url())),
+                    orders.slicing(),
+                    orders.layout(),
+                    orders.migration().layout(),
+                    orders.migration().plan(),
+                    false,
+                    null,
+                    null,
+                    null);
+            assertThat(new Amender(
+                                    new Inspector((_, shard) ->
+                                            shards.get(shard).datasetShard().server()),
+                                    request)
+                            .inspect()
+                            .changes())
+                    .contains("public.orders gained the column rank");
+        }
     }
 
     @Test

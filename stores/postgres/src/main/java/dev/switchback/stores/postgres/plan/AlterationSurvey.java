@@ -212,6 +212,7 @@ final class AlterationSurvey {
                 .flatMap(shard -> shard.gainedRules().stream())
                 .filter(rule -> rule.holder().equals(pair.table()))
                 .map(rule -> new Rule(pair.staged(), rule.kind(), rule.name()))
+                .filter(rule -> !comesWithItsColumn(rule))
                 .toList();
         Stream<Rule> known = earlier.carried().stream()
                 .map(CarriedRule::rule)
@@ -239,6 +240,16 @@ final class AlterationSurvey {
                 changes.add(label + " goes to " + pair.staged());
             }
         }
+    }
+
+    /** The shards that have yet to get such a column lack its NOT NULL too. */
+    private boolean comesWithItsColumn(Rule rule) {
+        return rule.key().isOfAColumn()
+                && columns.stream()
+                        .anyMatch(added -> added.table().equals(rule.relation())
+                                && added.column().name().equals(rule.name())
+                                && added.column().notNull()
+                                && startsAlike(added.column()));
     }
 
     private Stream<String> droppedIn(StoreSpec store, boolean isOld) {
