@@ -54,7 +54,7 @@ final class LinkSteps {
             return;
         }
         // The new store first, so that one which cannot be reached leaves the old store as it is.
-        Standing ofNew = next.installed(dataset, attempt);
+        Standing ofNew = next.fences().read().orElseGet(this::installBoth);
         Standing ofOld = old.installed(dataset, attempt);
         boolean contracting = stage == MigrationOrders.Stage.CONTRACTING;
         if (orders.readmit()) {
@@ -68,6 +68,13 @@ final class LinkSteps {
         if (contracting) {
             contract(!orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch()));
         }
+    }
+
+    private Standing installBoth() {
+        if (old.fences().read().isEmpty()) {
+            old.side().installAfter(() -> next.installed(dataset, attempt), dataset, attempt);
+        }
+        return next.installed(dataset, attempt);
     }
 
     /** @param served false after a readmit, and where an agent has stopped half way */

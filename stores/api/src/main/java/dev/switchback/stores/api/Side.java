@@ -51,6 +51,9 @@ public interface Side {
     /** Gives the server the move's structures, unless it has them. An earlier move's leftovers go first. */
     void install(DatasetOrders orders, LockAttempt attempt);
 
+    /** The same, but nothing changes here unless {@code first} has succeeded. That may run on another thread meanwhile. */
+    void installAfter(Runnable first, DatasetOrders orders, LockAttempt attempt);
+
     /** Readies the session that will send and land records. This only saves time, so it never fails. */
     void warmCourier();
 

@@ -48,6 +48,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.move.JointInstall;
 import dev.switchback.stores.postgres.move.LastWrites;
 import dev.switchback.stores.postgres.move.PostgresLeftovers;
 import dev.switchback.stores.postgres.move.PostgresSide;
@@ -387,6 +388,7 @@ public final class PostgresDriver implements StoreDriver {
                                                 .move())
                                         .detachedAt(),
                                 Epoch.NONE)),
+                new JointInstall(),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
     }

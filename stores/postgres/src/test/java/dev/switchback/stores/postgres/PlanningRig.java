@@ -143,8 +143,12 @@ final class PlanningRig implements AutoCloseable {
         return transplant;
     }
 
-    /** Starts the move on the old shards and removes it, once they have learned that the new store gave out this value. */
-    void removeMoveAfter(long given) throws SQLException {
+    void installOldAfter(Runnable first) {
+        DatasetOrders moving = moving();
+        driver.openSide(moving, 0, true).installAfter(first, moving, Rig.PATIENT);
+    }
+
+    private DatasetOrders moving() {
         MoveDesign design = plan().design();
         Plan plan = Fixtures.plan(spec.path("to"), "next", null);
         MigrationOrders move = new MigrationOrders(
@@ -159,7 +163,12 @@ final class PlanningRig implements AutoCloseable {
                 false,
                 new MoveOrders(store("next", next), design, false),
                 null);
-        DatasetOrders moving = orders(DatasetOrders.Stage.ACTIVE, 2, slicing.towards(design.slicing()), move);
+        return orders(DatasetOrders.Stage.ACTIVE, 2, slicing.towards(design.slicing()), move);
+    }
+
+    /** Starts the move on the old shards and removes it, once they have learned that the new store gave out this value. */
+    void removeMoveAfter(long given) throws SQLException {
+        DatasetOrders moving = moving();
         DatasetOrders ended = orders(DatasetOrders.Stage.ACTIVE, 3, slicing, null);
         for (int index = 0; index < old.size(); index++) {
             driver.openSide(moving, index, true).install(moving, Rig.PATIENT);

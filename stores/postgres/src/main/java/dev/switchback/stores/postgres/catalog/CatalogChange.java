@@ -97,7 +97,11 @@ public record CatalogChange(List<Added> objects, List<DropTarget> columns, List<
     }
 
     private static Map<Address, String> snapshot(Session session) {
-        return session.records(new SqlTemplate().render("catalog/catalog#objects"), Marked.class).stream()
+        return session
+                .query(
+                        new SqlTemplate().render("catalog/catalog#objects"),
+                        row -> new Marked(new Address(row.getLong(1), row.getLong(2), row.getInt(3)), row.getString(4)))
+                .stream()
                 .collect(Collectors.toMap(Marked::address, Marked::mark));
     }
 

@@ -5,8 +5,6 @@ import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
-import java.util.List;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +19,9 @@ public record SpentCode(Names names) {
 
     /** The same for a step that goes on to drop some of the dataset's tables or columns. */
     public String setAsideAndLetGo(Session session) {
-        List<String> statements = session.texts(render("holds"));
-        return statements.stream().anyMatch(Objects::isNull)
+        return session.isTrue(render("holds"))
                 ? new CodeSwap(names).dropOld()
-                : "\n" + Sql.script(statements) + setAside(session);
+                : "\n" + DeferredDrops.unpin(names.oldCode()) + setAside(session);
     }
 
     /** A condition: there is something to {@link #empty}. */
@@ -54,7 +51,7 @@ public record SpentCode(Names names) {
     private String render(String part) {
         return names.template()
                 .with("eventTriggers", DeferredDrops.eventTriggers())
-                .with("emptiedView", names.template().render("codegen/spent#emptied_view"))
+                .with("pins", DeferredDrops.pinsIn(names.oldCode()))
                 .with("spent", names.spentCode())
                 .with("spentName", Sql.literal(names.spentCode()))
                 .render("codegen/spent#" + part);

@@ -16,6 +16,7 @@ import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -36,6 +37,7 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,7 +55,7 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             datasetShard
                     .installed()
                     .filter(installed -> !installed.moving())
-                    .ifPresent(installed -> installOld(installed, orders.layout()));
+                    .ifPresent(installed -> installOld(installed, orders.layout(), () -> true));
         } else {
             new PostgresLeftovers(
                             datasetShard,
@@ -62,6 +64,16 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
                     .remove(attempt);
             installNew();
         }
+    }
+
+    /** Only where that takes a single transaction, which is undone unless it {@code mayCommit}. */
+    void installOldIfReady(DatasetOrders orders, BooleanSupplier mayCommit) {
+        datasetShard
+                .installed()
+                .filter(installed -> !installed.moving()
+                        && installed.expansion() == null
+                        && !orders.layout().holdsAGroup())
+                .ifPresent(installed -> installOld(installed, orders.layout(), mayCommit));
     }
 
     String armTriggers(DatasetOrders orders) {
@@ -141,7 +153,7 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
         }
     }
 
-    private void installOld(Installed installed, Layout old) {
+    private void installOld(Installed installed, Layout old, BooleanSupplier mayCommit) {
         if (installed.epoch().value() >= move.layout().id().value()) {
             // The move has ended, and these orders are late.
             return;
@@ -174,6 +186,9 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             code.prepare(session, blueprint);
             String changedTriggers = PlannedDefinitions.agreeOn(
                     session, datasetShard.names(), move.transplant().definitions());
+            if (!Heartbeat.during(session, mayCommit::getAsBoolean)) {
+                return;
+            }
             SpentCode spent = new SpentCode(datasetShard.names());
             datasetShard.keepFromAltering(session, installed.tables(), attempt);
             session.execute(code.describe(blueprint));

@@ -52,6 +52,7 @@ public record PostgresSide(
         int link,
         CommitMode ending,
         Takeover takeover,
+        JointInstall jointInstall,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
         implements Side {
@@ -157,6 +158,16 @@ public record PostgresSide(
             }
             new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
         });
+    }
+
+    @Override
+    public void installAfter(Runnable first, DatasetOrders orders, LockAttempt attempt) {
+        jointInstall.beside(
+                first,
+                orders.shards().size(),
+                awaitFirst -> new MoveInstaller(datasetShard, asOrdered(orders), attempt)
+                        .installOldIfReady(orders, awaitFirst));
+        install(orders, attempt);
     }
 
     @Override

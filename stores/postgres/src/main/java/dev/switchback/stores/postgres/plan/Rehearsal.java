@@ -165,9 +165,14 @@ public record Rehearsal(
     private static String fill(Session session, Mapping real, MappedTable table, String schema) {
         List<Table.Column> writable = table.table().writable();
         String shadow = ScratchTables.nameOf(table.table(), schema);
-        List<Attachment> unvalidated = Replacement.attachments(session, List.of(table.name())).stream()
-                .filter(each -> each.isUnvalidatedCheck() && each.relation().equals(table.name()))
-                .toList();
+        boolean mayHaveAny =
+                session.isTrue(new SqlTemplate().render("shard/shard#has_unvalidated_rules"), table.name());
+        List<Attachment> unvalidated = !mayHaveAny
+                ? List.of()
+                : Replacement.attachments(session, List.of(table.name())).stream()
+                        .filter(each ->
+                                each.isUnvalidatedCheck() && each.relation().equals(table.name()))
+                        .toList();
         return Sql.lines(unvalidated, check -> check.dropConstraintFrom(shadow))
                 + new SqlTemplate()
                         .with("shadow", shadow)

@@ -149,7 +149,7 @@ WITH object(class, id, part, mark) AS (
   UNION ALL SELECT tableoid, oid, 0, nspname FROM pg_namespace WHERE oid >= 16384 AND nspname NOT LIKE 'pg\_%'
   UNION ALL SELECT tableoid, oid, 0, extname FROM pg_extension
   UNION ALL SELECT tableoid, oid, 0, collname FROM pg_collation WHERE oid >= 16384)
-SELECT json_build_object('catalog', class::bigint, 'id', id::bigint, 'part', part) AS address, mark FROM object
+SELECT class::bigint, id::bigint, part, mark FROM object
 
 -- name: describe
 -- 'belongs_to' lists the objects that take this one with them when they are dropped.

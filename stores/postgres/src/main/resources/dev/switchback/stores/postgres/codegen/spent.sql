@@ -16,22 +16,15 @@ BEGIN
 END $switchback$;
 ALTER SCHEMA ${oldCode} RENAME TO ${spent};
 
--- name: emptied_view
--- An expression: the statement after which the view c reads nothing.
-(SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s WHERE false;', c.oid::regclass, string_agg(
-          format('NULL::%s%s AS %I', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, attname),
-          ', ' ORDER BY attnum))
- FROM pg_attribute WHERE attrelid = c.oid)
-
 -- name: holds
--- How the replaced functions' schema lets go of the dataset's tables, or a null if only its drop would do.
-SELECT DISTINCT (SELECT ${emptiedView} FROM pg_rewrite r JOIN pg_class c ON c.oid = r.ev_class
-                 WHERE (r.tableoid, r.oid) = (d.classid, d.objid))
+-- Whether anything of the replaced functions' but a pinned view would keep one of the dataset's tables from going.
+SELECT count(*) > 0
 FROM ${state}.state s JOIN pg_class t ON t.oid IN (SELECT to_regclass(name) FROM unnest(s.tables) name)
 JOIN pg_depend d ON (d.refclassid, d.refobjid) IN ((t.tableoid, t.oid), ('pg_type'::regclass, t.reltype))
 LEFT JOIN pg_rewrite rule ON (rule.tableoid, rule.oid) = (d.classid, d.objid),
      pg_identify_object(CASE WHEN rule.oid IS NULL THEN d.classid ELSE t.tableoid END, coalesce(rule.ev_class, d.objid), 0) o
 WHERE to_regnamespace(o.schema) = to_regnamespace(${oldCodeName})
+  AND NOT EXISTS (SELECT FROM (${pins}) pin WHERE pin.oid = rule.ev_class)
 
 -- name: due
 EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, to_regnamespace(${spentName}))

@@ -138,6 +138,9 @@ END $switchback$;
 -- name: misplaced
 SELECT concat_ws('/', ${key}) FROM ${table} t WHERE ${shard} <> ${index} LIMIT 5
 
+-- name: has_unvalidated_rules
+SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass AND NOT convalidated)
+
 -- name: fill_shadow
 INSERT INTO ${shadow} (${columns}) OVERRIDING SYSTEM VALUE
 SELECT ${columns} FROM ${table} t WHERE (${key}) IN (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKey} LIMIT ${sample});
