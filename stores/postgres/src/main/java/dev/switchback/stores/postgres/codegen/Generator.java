@@ -41,6 +41,8 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Asks each feature for its functions and triggers. It alone knows them all, and their order. */
 public record Generator(Blueprint blueprint) {
@@ -80,40 +82,45 @@ public record Generator(Blueprint blueprint) {
         Move move = blueprint.move();
         MoveCode moving = move == null ? null : new MoveCode(blueprint, move, records);
         boolean splitting = blueprint.migration() != null;
-        List<String> parts = new ArrayList<>(List.of(
-                new Rewrites(blueprint).functions(),
-                CodeVersion.FRESH.statements(keys.names()),
-                asked.ownZone(),
-                records.form().types(),
-                asked.pins(),
-                records instanceof GroupCode group ? group.members() : "",
-                asked.facts(),
-                template.with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
-                moving == null ? template.render("codegen/fences#in_one_database") : moving.fences(),
-                new GateCode(blueprint).functions(),
-                records.functions(),
-                records instanceof LayoutCode layouts ? new RoutedCode(blueprint, layouts).functions() : "",
-                unconfirmedWrites(),
-                moving == null ? collectingTombstones() : moving.functions()));
+        List<Supplier<String>> parts = new ArrayList<>(List.of(
+                () -> new Rewrites(blueprint).functions(),
+                () -> CodeVersion.FRESH.statements(keys.names()),
+                asked::ownZone,
+                () -> records.form().types(),
+                asked::pins,
+                () -> records instanceof GroupCode group ? group.members() : "",
+                asked::facts,
+                () -> template.with("shardOfPlacement", keys.shardOfText("placement"))
+                        .render("codegen/fences#shared"),
+                () -> moving == null ? template.render("codegen/fences#in_one_database") : moving.fences(),
+                () -> new GateCode(blueprint).functions(),
+                records::functions,
+                () -> records instanceof LayoutCode layouts ? new RoutedCode(blueprint, layouts).functions() : "",
+                this::unconfirmedWrites,
+                () -> moving == null ? collectingTombstones() : moving.functions()));
         if (splitting && records instanceof LayoutCode layouts) {
-            parts.add(new MirrorCode(blueprint, layouts).functions());
+            parts.add(() -> new MirrorCode(blueprint, layouts).functions());
         }
         parts.addAll(List.of(
-                new TrustCode(keys.names()).functions(blueprint),
-                new TriggerCode(blueprint).functions(records),
-                asked.fill(),
-                asked.lags(),
-                new AttachedPartitions(blueprint).functions(records),
-                new Keyless(blueprint).functions(),
-                new MovedRows(blueprint).functions(),
-                Spellings.functions(blueprint),
-                new UntriggeredWrites(blueprint).table()));
+                () -> new TrustCode(keys.names()).functions(blueprint),
+                () -> new TriggerCode(blueprint).functions(records),
+                asked::fill,
+                asked::lags,
+                () -> new AttachedPartitions(blueprint).functions(records),
+                () -> new Keyless(blueprint).functions(),
+                () -> new MovedRows(blueprint).functions(),
+                () -> Spellings.functions(blueprint),
+                () -> new UntriggeredWrites(blueprint).table()));
         if (splitting) {
-            parts.add(new UntriggeredWrites(blueprint).functions());
+            parts.add(() -> new UntriggeredWrites(blueprint).functions());
         }
-        parts.add(new LeastEpoch(blueprint).functions());
-        parts.add(new Respellings(blueprint, records.form()).function());
-        return new Rewrites(blueprint).guarding(String.join("\n", parts));
+        parts.add(() -> new LeastEpoch(blueprint).functions());
+        parts.add(() -> new Respellings(blueprint, records.form()).function());
+        // Most of this runs too seldom for Java to compile it.
+        return parts.parallelStream()
+                .map(Supplier::get)
+                .map(new Rewrites(blueprint)::guarding)
+                .collect(Collectors.joining("\n"));
     }
 
     private String unconfirmedWrites() {
