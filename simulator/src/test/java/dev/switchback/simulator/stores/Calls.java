@@ -2,6 +2,7 @@ package dev.switchback.simulator.stores;
 
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.StoreDriver;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -20,6 +21,10 @@ public final class Calls {
                     // A simulated transaction is one step, so none is ever in the way.
                     if (method.getReturnType() == Fences.Hold.class) {
                         return Fences.Hold.none((Fences) proxy);
+                    }
+                    // It is calls of two servers, between which anything may happen.
+                    if (method.getName().equals("installAfter")) {
+                        return InvocationHandler.invokeDefault(proxy, method, given);
                     }
                     if (method.getDeclaringClass() != Object.class) {
                         return handler.apply(method, given);

@@ -129,12 +129,6 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
-    public void installAfter(Runnable first, DatasetOrders orders, LockAttempt attempt) {
-        first.run();
-        install(orders, attempt);
-    }
-
-    @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
         if (!isOld) {
             if (disk().move != null && disk().move.layout < layout.value()) {

@@ -52,7 +52,10 @@ public interface Side {
     void install(DatasetOrders orders, LockAttempt attempt);
 
     /** The same, but nothing changes here unless {@code first} has succeeded. That may run on another thread meanwhile. */
-    void installAfter(Runnable first, DatasetOrders orders, LockAttempt attempt);
+    default void installAfter(Runnable first, DatasetOrders orders, LockAttempt attempt) {
+        first.run();
+        install(orders, attempt);
+    }
 
     /** Readies the session that will send and land records. This only saves time, so it never fails. */
     void warmCourier();
