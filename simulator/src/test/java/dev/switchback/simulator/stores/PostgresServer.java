@@ -76,8 +76,8 @@ final class PostgresServer implements Server {
     @Override
     public Runnable backup() {
         Map<String, String> tables = new TreeMap<>();
-        for (String table :
-                run("SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^(public|switchback)'")) {
+        for (String table : run(
+                "SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE schemaname ~ '^(public|switchback)'")) {
             tables.put(
                     table,
                     run("SELECT coalesce(json_agg(t), '[]') FROM " + table + " t")
