@@ -80,6 +80,19 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void aSessionKeepsThePlansOfOnlySomeOfManyTables() throws SQLException {
+        String onEach = "DO $$ BEGIN FOR n IN 1..70 LOOP EXECUTE format('%s', n); END LOOP; END $$;";
+        try (MoveRig rig = MoveRig.ofGroup(onEach.formatted("CREATE TABLE t%s (id int PRIMARY KEY)"))
+                .start()) {
+            rig.old.alterAsSuperuser(onEach.formatted("INSERT INTO t%s VALUES (0)") + """
+                    UPDATE t1 SET id = (SELECT count(*) FROM pg_backend_memory_contexts
+                                        WHERE name = 'CachedPlanSource' AND ident ~ 'FROM new[_]rows')""");
+
+            assertThat(rig.old.texts("TABLE t1")).containsExactly("64");
+        }
+    }
+
+    @Test
     void contractDropsTheOldViewsWithTheirTables() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(TABLE + "CREATE VIEW names AS SELECT name FROM team")
                 .start()

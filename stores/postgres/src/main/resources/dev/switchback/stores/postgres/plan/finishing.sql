@@ -9,6 +9,6 @@ FROM unnest(?::text[]) name JOIN pg_sequence ON seqrelid = name::regclass ORDER 
 SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf ORDER BY 1
 
 -- name: validate_later
--- For Handover, which scans the tables while they are written.
+-- A later step scans the tables for these, while they are written.
 CREATE TABLE IF NOT EXISTS ${state}.unvalidated (relation text NOT NULL, name text NOT NULL, statement text);
 INSERT INTO ${state}.unvalidated SELECT * FROM json_to_recordset(${keys}) k(relation text, name text, statement text);

@@ -49,6 +49,7 @@ public final class GroupPlans {
         return Sql.lines(
                 List.copyOf(functions.entrySet()),
                 each -> template.with("function", each.getValue())
+                        .with("hasMoreTables", blueprint.tables().size() > MOST_TABLES_KEPT)
                         .with("key", each.getKey().key())
                         .with("keyColumns", each.getKey().keyColumns())
                         .with("places", each.getKey().places())

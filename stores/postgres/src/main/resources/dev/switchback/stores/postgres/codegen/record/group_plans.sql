@@ -58,6 +58,11 @@ DECLARE
   _size integer;
   _ignored text;
 BEGIN
+  -- A session plans the rest again for each trigger.
+  IF ${hasMoreTables} AND ${code}.branch_of(TG_ARGV[0]) IS NULL THEN
+    EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, TG_OP, TG_LEVEL);
+    RETURN NULL;
+  END IF;
   IF TG_OP <> 'INSERT' THEN
     _old := ARRAY(SELECT ${key} FROM (SELECT ${keyColumns} FROM old_rows r(${places}) LIMIT ${few} + 1) t);
   END IF;
