@@ -41,7 +41,7 @@ public final class Handoffs {
     private Handoffs() {}
 
     public static Outcome cutover(Draft draft, Command.Cutover command, PortSessions sessions) {
-        Checks.percent(command.percent());
+
         return Migrations.beforeContract(draft.state(), command.migration(), dataset -> {
             Migration migration = dataset.running();
             PortGate port = new PortGate(dataset, sessions);

@@ -19,47 +19,16 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
-import dev.switchback.protocol.operator.Command;
-import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The commands that take an index's name as well as its migration's, and an index's release. */
+/** Releasing an index, and finding the one that a command names. */
 public final class IndexVerbs {
     private IndexVerbs() {}
-
-    public static Outcome pause(Draft draft, String name, boolean paused) {
-        return change(draft, name, work -> work.withPaused(paused), _ -> Migrations.paceInWords(name, paused));
-    }
-
-    public static Outcome throttle(Draft draft, Command.SetThrottle command) {
-        return change(
-                draft,
-                command.migration(),
-                work -> work.withThrottle(Migrations.changed(work.throttle(), command)),
-                work -> Migrations.throttleInWords(command.migration(), work.throttle()));
-    }
-
-    public static Outcome verify(Draft draft, String name, MigrationOrders.@Nullable RepairSource repair) {
-        Checks.require(
-                repair == null || repair == MigrationOrders.RepairSource.AUTHORITY,
-                "bad_value",
-                "an index is always repaired from the records, so leave --from out");
-        draft.state().search().migrating(name).ifPresent(IndexVerbs::refuseIfDetached);
-        return change(
-                draft,
-                name,
-                work -> work.withRound(work.verifyRound() + 1, repair != null),
-                work -> (repair == null ? "" : "repairing from the records, then ") + "verifying " + name + ", round "
-                        + work.verifyRound());
-    }
 
     /** {@code detach} gives up on clearing the store, also once the release has begun. */
     public static Outcome release(Draft draft, String name, boolean detach) {
@@ -209,27 +178,5 @@ public final class IndexVerbs {
         }
         draft.emit(new Event.IndexSet(next));
         return Outcome.changed(message, epoch);
-    }
-
-    /** Changes the work on a migration's layout or, given an index's name, on each of its complete layouts. */
-    private static Outcome change(
-            Draft draft,
-            String name,
-            UnaryOperator<IndexOrders.Attached> change,
-            Function<IndexOrders.Attached, String> message) {
-        State state = draft.state();
-        boolean byIndex = state.search().migrating(name).isEmpty()
-                && state.search().indexes().containsKey(name);
-        Index index = byIndex ? state.search().index(name) : running(state, name);
-        if (index.releasing()) {
-            throw releasing(index);
-        }
-        List<IndexOrders.Attached> chosen =
-                byIndex ? complete(state, index) : List.of(index.running().work());
-        Index next = index;
-        for (IndexOrders.Attached work : chosen) {
-            next = next.withWork(change.apply(work));
-        }
-        return set(draft, next, message.apply(change.apply(chosen.getFirst())));
     }
 }

@@ -6,7 +6,6 @@ import dev.switchback.core.decision.Findings;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
-import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.query.Lookups;
 import dev.switchback.core.query.NameRules;
@@ -14,7 +13,6 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -23,20 +21,16 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
-import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A migration's commands, apart from the handoffs. */
+/** Starting a migration of tables, and finding the one that a command names. */
 public final class Migrations {
     private Migrations() {}
 
@@ -110,119 +104,6 @@ public final class Migrations {
         return epoch;
     }
 
-    public static Outcome pause(Draft draft, String name, boolean paused) {
-        Dataset dataset = running(draft.state(), name);
-        Migration migration = dataset.running();
-        return set(
-                draft, dataset, migration.withPace(paused, migration.orders().throttle()), paceInWords(name, paused));
-    }
-
-    public static Outcome throttle(Draft draft, Command.SetThrottle command) {
-        Dataset dataset = running(draft.state(), command.migration());
-        Migration migration = dataset.running();
-        Throttle throttle = changed(migration.throttle(), command);
-        return set(
-                draft,
-                dataset,
-                migration.withPace(migration.paused(), throttle),
-                throttleInWords(command.migration(), throttle));
-    }
-
-    static Throttle changed(Throttle old, Command.SetThrottle command) {
-        Throttle throttle = new Throttle(
-                Objects.requireNonNullElse(command.targetP99Millis(), old.targetP99Millis()),
-                Objects.requireNonNullElse(command.maxRecordsPerSecond(), old.maxRecordsPerSecond()));
-        Checks.throttle(throttle);
-        return throttle;
-    }
-
-    static String paceInWords(String name, boolean paused) {
-        return name + (paused ? " is paused" : " is running");
-    }
-
-    static String throttleInWords(String name, Throttle throttle) {
-        String target = throttle.targetP99Millis() == 0
-                ? "no p99 target"
-                : "a p99 target of " + throttle.targetP99Millis() + " ms";
-        String cap = throttle.maxRecordsPerSecond() == 0
-                ? "no cap"
-                : "a cap of " + throttle.maxRecordsPerSecond() + " records/s";
-        return name + " has " + target + " and " + cap;
-    }
-
-    static String approvalInWords(Reversible migration) {
-        Migration.Approval approval = migration.approvalNeeded();
-        return migration.name() + " is approved for contract: the plan of epoch " + approval.layout()
-                + ", the cutover of epoch " + approval.cutover() + ", verify round " + approval.verifyRound();
-    }
-
-    /** A key that is added later takes an amendment, and that voids the approval. */
-    private static String endingKeys(Dataset dataset) {
-        String keys = Subject.of(dataset)
-                .mirrors()
-                .flatMap(mirror -> mirror.endingKeys().stream())
-                .distinct()
-                .sorted()
-                .collect(Collectors.joining(", "));
-        return keys.isEmpty() ? "" : ". Contract will end these foreign keys: " + keys;
-    }
-
-    /** Allowed while contracting too, because a store drops nothing if its verdict has just gone void. */
-    public static Outcome verify(Draft draft, String name, MigrationOrders.@Nullable RepairSource repair) {
-        Dataset dataset = attached(running(draft.state(), name));
-        Migration next = dataset.running().withNextRound(repair);
-        String mending =
-                repair == null ? "" : "repairing from the " + repair.name().toLowerCase(Locale.ROOT) + " layout, then ";
-        return set(
-                draft,
-                dataset,
-                next,
-                mending + "verifying " + name + ", round " + next.orders().verifyRound());
-    }
-
-    public static Outcome approve(Draft draft, String name) {
-        return beforeContract(draft.state(), name, dataset -> {
-            Gates.require(Gates.approve(Subject.of(dataset)));
-            return set(
-                    draft,
-                    dataset,
-                    dataset.running().withApproval(),
-                    approvalInWords(dataset.running()) + endingKeys(dataset));
-        });
-    }
-
-    public static Outcome contract(Draft draft, String name, List<Integer> unseen) {
-        return beforeContract(draft.state(), name, dataset -> {
-            Gates.requireContract(draft.state(), Subject.of(dataset), unseen, draft.now());
-            draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
-            Epoch epoch = draft.raiseAll(dataset.name());
-            IndexSteps.afterContract(draft, dataset.name(), epoch);
-            return Outcome.changed("contracting " + name + "; it can no longer be rolled back", epoch);
-        });
-    }
-
-    public static Outcome leaveOldStore(Draft draft, String name, List<Integer> unreachable) {
-        Dataset moving = draft.state().migrating(name).filter(Dataset::moving).orElse(null);
-        if (moving != null && Contracts.giveUpStranded(draft, moving, unreachable)) {
-            return Outcome.changed(
-                    name + " has ended without the old shards that are gone or have lost it, and store "
-                            + moving.store().name() + " is left as it is",
-                    draft.state().dataset(moving.name()).epoch());
-        }
-        EndedMigration ended = draft.state().ended().get(name);
-        if (ended == null || !ended.contracted()) {
-            throw ProblemException.refused(
-                    "not_clearing",
-                    name + " is not clearing store "
-                            + running(draft.state(), name).store().name() + ", which a move does last in its contract",
-                    "run: switchback status " + name);
-        }
-        return draft.state()
-                .ending(name)
-                .map(dataset -> Moves.stopClearing(draft, dataset))
-                .orElseGet(() -> Outcome.alreadySo(name + " is already contracted", ended.epoch()));
-    }
-
     /** Takes a step towards contract, which is already so once contract has been committed. */
     static Outcome beforeContract(State state, String name, Function<Dataset, Outcome> step) {
         EndedMigration ended = state.ended().get(name);
@@ -285,14 +166,6 @@ public final class Migrations {
                     dataset.running().name() + " is being rolled back and removed",
                     "start it again once that has finished");
         }
-    }
-
-    private static Outcome set(Draft draft, Dataset dataset, Migration next, String message) {
-        if (next.equals(dataset.migration())) {
-            return Outcome.alreadySo(message, dataset.epoch());
-        }
-        draft.emit(new Event.MigrationSet(next));
-        return Outcome.changed(message, dataset.epoch());
     }
 
     /**

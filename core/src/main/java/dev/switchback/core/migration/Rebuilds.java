@@ -5,7 +5,6 @@ import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.gates.SuspendedIndexGate;
-import dev.switchback.core.query.Checks;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.EndedIndexMigration;
 import dev.switchback.core.state.Event;
@@ -19,17 +18,16 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Cutover, rollback, approval and contract of an index's migration, behind the gates that tables have. */
+/** Cutover, rollback and contract of an index's migration, behind the gates that tables have. */
 public final class Rebuilds {
     private Rebuilds() {}
 
-    public static Outcome cutover(Draft draft, Command.Cutover command) {
-        Checks.percent(command.percent());
+    static Outcome cutover(Draft draft, Command.Cutover command) {
+
         return beforeContract(draft.state(), command.migration(), index -> {
             if (command.percent() < 100) {
                 throw ProblemException.refused(
@@ -53,30 +51,16 @@ public final class Rebuilds {
         });
     }
 
-    public static Outcome approve(Draft draft, String name) {
-        return beforeContract(draft.state(), name, index -> {
-            Gates.require(Gates.approve(Subject.of(draft.state(), index)));
-            return IndexVerbs.set(
-                    draft,
-                    index.withMigration(index.running().withApproval()),
-                    Migrations.approvalInWords(index.running()));
-        });
+    static Outcome contract(Draft draft, Index index, String message) {
+        Leaving old = leaving(
+                Objects.requireNonNull(index.own()).layout(), index.running().name(), true);
+        String stays = old.kept()
+                ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store, closed"
+                : "";
+        return Outcome.changed(message + stays, endWithout(draft, index, old, true));
     }
 
-    public static Outcome contract(Draft draft, String name, List<Integer> unseen) {
-        return beforeContract(draft.state(), name, index -> {
-            Gates.requireContract(draft.state(), Subject.of(draft.state(), index), unseen, draft.now());
-            Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
-            String stays = old.kept()
-                    ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store, closed"
-                    : "";
-            return Outcome.changed(
-                    "contracting " + name + "; it can no longer be rolled back" + stays,
-                    endWithout(draft, index, old, true));
-        });
-    }
-
-    public static Outcome leaveOldStore(Draft draft, String name) {
+    static Outcome leaveOldStore(Draft draft, String name) {
         EndedIndexMigration ended = draft.state().search().ended().get(name);
         if (ended == null || !ended.contracted()) {
             throw ProblemException.refused(
@@ -88,7 +72,7 @@ public final class Rebuilds {
         return stopAwaiting(draft, ended);
     }
 
-    public static Outcome rollback(Draft draft, Command.Rollback command) {
+    static Outcome rollback(Draft draft, Command.Rollback command) {
         String name = command.migration();
         EndedIndexMigration ended = draft.state().search().ended().get(name);
         if (ended != null && !ended.contracted()) {
@@ -191,7 +175,7 @@ public final class Rebuilds {
         return new Leaving(layout, migration, layout.design().adopted() != null, awaited, Leaving.Step.ATTACHED);
     }
 
-    private static Outcome beforeContract(State state, String name, Function<Index, Outcome> step) {
+    static Outcome beforeContract(State state, String name, Function<Index, Outcome> step) {
         EndedIndexMigration ended = state.search().ended().get(name);
         if (ended != null && ended.contracted()) {
             return alreadyEnded(ended);
