@@ -33,5 +33,7 @@ MLflow 3.10's 44 tables went from PostgreSQL 15 to 18, back and forth and throug
 - `plan FILE` refused every group, and advised running `plan`. The refusal was meant for `misfits --plan`, which `plan` had since begun to call. Our tests had used only `plan --move`.
 - The dump differed in five checks. A server prints `state IN ('a', 'b')` on a `varchar` in a form that it reads back as another, so a restored dump differs too. Leaving out one cast makes it read back as it was.
 
+Prefect 3.6's 36 tables, on asyncpg and with enums, then went the same way under 624 rounds of requests, of which none failed. Its dump differed in one line, in which release 18 names a `NOT NULL` whose usual name is too long.
+
 ## Tests
 `WholeDatabaseTest`, `MoveFilesTest`, and the tutorial in `TutorialsIT`.
