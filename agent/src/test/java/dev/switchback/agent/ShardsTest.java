@@ -22,10 +22,12 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Contents;
+import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Shard;
@@ -100,6 +102,7 @@ class ShardsTest {
                 _ -> fake(Journal.class, Map.of()),
                 "shard",
                 _ -> fake(Shard.class, Map.of("authority", _ -> fake(Authority.class, Map.of())))));
+        calls.put("copies", _ -> fake(Copies.class, Map.of("plainRows", _ -> fake(PlainRows.class, Map.of()))));
         if (answers) {
             calls.put("look", _ -> Optional.of(nothing));
         }
