@@ -1,6 +1,6 @@
 package dev.switchback.cli;
 
-import dev.switchback.cli.files.Durations;
+import dev.switchback.protocol.DurationText;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Plan;
@@ -14,7 +14,7 @@ final class PlanText {
         String detach = plan.detachAfter() == null
                 ? ""
                 : "detach   unasked, once store " + plan.store() + " has been out of reach for "
-                        + Durations.brief(plan.detachAfter()) + "; writes then have one copy\n";
+                        + DurationText.brief(plan.detachAfter()) + "; writes then have one copy\n";
         return of(
                 "a migration of " + plan.dataset() + ", with the new layout in store " + plan.store(),
                 preview,
@@ -38,7 +38,7 @@ final class PlanText {
     }
 
     private static String window(Duration length) {
-        return "window   " + Durations.brief(length) + " from cutover until contract is allowed\n";
+        return "window   " + DurationText.brief(length) + " from cutover until contract is allowed\n";
     }
 
     private static String of(String what, PlanPreview preview, String terms) {
@@ -55,7 +55,7 @@ final class PlanText {
         text.append("\nrecords  about " + ReadableNumbers.count(preview.records()) + ", of which "
                 + ReadableNumbers.count(preview.sampledRecords()) + " were tried\n");
         text.append("disk     about " + ReadableNumbers.bytes(preview.estimatedBytes()) + " more\n");
-        text.append("time     about " + Durations.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
+        text.append("time     about " + DurationText.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
                 + " until verified\n");
         return text + terms + remarks(preview);
     }

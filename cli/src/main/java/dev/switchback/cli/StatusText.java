@@ -1,7 +1,7 @@
 package dev.switchback.cli;
 
-import dev.switchback.cli.files.Durations;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.DurationText;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.ClusterStatus.AgentStatus;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
@@ -40,7 +40,7 @@ final class StatusText {
                 parts.add(ReadableNumbers.rate(status.recordsPerSecond()));
             }
             if (status.etaSeconds() != null) {
-                parts.add("ETA " + Durations.brief(Duration.ofSeconds(status.etaSeconds())));
+                parts.add("ETA " + DurationText.brief(Duration.ofSeconds(status.etaSeconds())));
             }
         }
         parts.add("epoch " + status.epoch());

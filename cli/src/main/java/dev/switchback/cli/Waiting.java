@@ -1,6 +1,6 @@
 package dev.switchback.cli;
 
-import dev.switchback.cli.files.Durations;
+import dev.switchback.protocol.DurationText;
 import dev.switchback.protocol.ProblemException;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,7 +40,7 @@ record Waiting(Verb verb, @Nullable Duration timeout) {
                 line = failure.problem().detail();
                 if (giveUp.hasPassed()) {
                     throw stoppedWatching(
-                            "controllers_lost", "lost the controllers for " + Durations.brief(outageLimit), line);
+                            "controllers_lost", "lost the controllers for " + DurationText.brief(outageLimit), line);
                 }
                 verb.output().progress("unreachable", "waiting for the controllers: " + line);
             }

@@ -124,7 +124,7 @@ public final class ControllerNode implements AutoCloseable {
         server.listen(MAX_BODY_BYTES, seat::ready, new ConsoleFiles(new Access(server, replica, quorum)), router -> {
             operators.mount(router);
             nodes.mount(router);
-            new OverviewApi(server, replica, quorum, membership, inbox, observer, timelines).mount(router);
+            new OverviewApi(server, replica, quorum, membership, inbox, observer, timelines, ports).mount(router);
             new DoctorApi(server, config, dataDir, quorum).mount(router);
             new PolicyApi(server, quorum, routerCalls, membership).mount(router);
             new MembersApi(server, seat, peers).mount(router);

@@ -38,24 +38,6 @@ public final class Durations {
         return text.startsWith("p") ? iso(typed, text) : sumOfParts(typed, text);
     }
 
-    /** The two largest units, such as {@code 3m 20s}. */
-    public static String brief(Duration duration) {
-        if (duration.toDays() > 0) {
-            return pair(duration.toDays(), "d", duration.toHoursPart(), "h");
-        }
-        if (duration.toHours() > 0) {
-            return pair(duration.toHours(), "h", duration.toMinutesPart(), "m");
-        }
-        if (duration.toMinutes() > 0) {
-            return pair(duration.toMinutes(), "m", duration.toSecondsPart(), "s");
-        }
-        return duration.toSeconds() + "s";
-    }
-
-    private static String pair(long large, String largeUnit, int small, String smallUnit) {
-        return large + largeUnit + (small == 0 ? "" : " " + small + smallUnit);
-    }
-
     private static Duration iso(String typed, String text) {
         if (ISO_MONTHS_OR_YEARS.matcher(text).matches()) {
             throw noFixedLength(typed);

@@ -3,6 +3,7 @@ package dev.switchback.cli.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.switchback.protocol.DurationText;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,6 @@ class DurationsTest {
     @ParameterizedTest
     @CsvSource({"PT0S,0s", "PT59S,59s", "PT3M,3m", "PT200S,3m 20s", "PT2H5M9S,2h 5m", "P14D,14d"})
     void printsTheTwoLargestUnits(Duration duration, String brief) {
-        assertThat(Durations.brief(duration)).isEqualTo(brief);
+        assertThat(DurationText.brief(duration)).isEqualTo(brief);
     }
 }

@@ -7,6 +7,7 @@ import dev.switchback.controller.raft.Census;
 import dev.switchback.controller.raft.Membership;
 import dev.switchback.controller.raft.Replica;
 import dev.switchback.core.query.Progress;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.core.status.Details;
 import dev.switchback.core.status.Statuses;
@@ -18,19 +19,21 @@ import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.Overview;
+import dev.switchback.protocol.spec.TableSpec;
 import io.vertx.ext.web.Router;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the console polls. It writes nothing to the log and calls no other node, however many consoles are open. */
+/** What the console polls. It writes nothing to the log, and asks the routers only every few seconds, however many consoles are open. */
 public record OverviewApi(
         NodeServer server,
         Replica replica,
@@ -38,7 +41,8 @@ public record OverviewApi(
         Membership membership,
         Progress progress,
         Observer observer,
-        Timelines timelines) {
+        Timelines timelines,
+        SqlSessionSurvey ports) {
     private static final int AUDIT_ENTRIES_SHOWN = 200;
 
     public void mount(Router router) {
@@ -78,8 +82,26 @@ public record OverviewApi(
                 cluster,
                 attention,
                 detail,
+                groups(state),
+                Optional.ofNullable(name)
+                        .flatMap(state::migrating)
+                        .filter(Dataset::moving)
+                        .map(dataset -> ports.lately(state, dataset.name()))
+                        .orElse(null),
                 name == null ? List.of() : timelines.of(name),
                 audit.subList(Math.max(0, audit.size() - AUDIT_ENTRIES_SHOWN), audit.size()));
+    }
+
+    private static Map<String, List<String>> groups(State state) {
+        Map<String, List<String>> groups = new TreeMap<>();
+        for (Dataset dataset : state.datasets().values()) {
+            if (dataset.layout().holdsAGroup()) {
+                groups.put(
+                        dataset.name(),
+                        dataset.layout().tables().stream().map(TableSpec::name).toList());
+            }
+        }
+        return groups;
     }
 
     /** An index's switches are logged under the names of its migrations. */

@@ -3,13 +3,14 @@
 import { send } from './api.js';
 import { blockerList } from './blockers.js';
 import { byId, fill, h } from './dom.js';
-import { gateOf, hasEnded } from './standing.js';
+import { gateOf, hasEnded, isBeingRebuilt } from './standing.js';
 
 const VERBS = ['pause', 'resume', 'throttle', 'verify', 'cutover', 'approve', 'rollback'];
 
 let page = null;
 let asking = null;
 let result = null;
+let refusal = null;
 let previews = 0;
 let runs = 0;
 let refresh;
@@ -20,8 +21,10 @@ export function follow(seen) {
   const { detail } = seen;
   const { status } = detail;
   if (result && isOutdated(seen.audit)) tell(null);
+  if (refusal) forgetRefusalOnceOutdated();
   byId('actions').hidden = hasEnded(status);
-  byId('pause').hidden = status.paused;
+  byId('pause').hidden = status.paused || isBeingRebuilt(status);
+  byId('throttle').hidden = isBeingRebuilt(status);
   byId('resume').hidden = !status.paused;
   for (const verb of ['cutover', 'approve', 'rollback']) byId(verb).hidden = !gateOf(detail, verb);
   for (const verb of VERBS) {
@@ -34,8 +37,25 @@ export function follow(seen) {
     const isNext = verb !== 'rollback' && status.next?.startsWith(`switchback ${verb} `) && verdict !== 'blocked';
     byId(verb).classList.toggle('primary', allowed && Boolean(isNext));
   }
-  if (byId('dialog').open && JSON.stringify(detail.basis) !== asking.tried) preview();
+  if (byId('dialog').open && circumstances() !== asking.tried) preview();
 }
+
+/** All that a dry run's answer may depend on. */
+const circumstances = () => JSON.stringify([page.detail.basis, page.detail.status.throttle, gateCodes()]);
+
+const gateCodes = () => page.detail.gates.map((gate) => [gate.verdict, gate.blockers.map((blocker) => blocker.code)]);
+
+/** A refusal goes once a cause that the page has shown is gone, or a later command has been taken. */
+function forgetRefusalOnceOutdated() {
+  const { status, gates } = page.detail;
+  const present = [status, ...gates].flatMap((each) => each.blockers).some(({ code }) => refusal.codes.includes(code));
+  const later = page.audit.some((entry) => isCommand(entry) && refusal.since !== null && entry.number > refusal.since);
+  refusal.since ??= page.audit.at(-1)?.number ?? 0;
+  if (later || (refusal.seen && !present)) tell(null);
+  else refusal.seen = present;
+}
+
+const isCommand = ({ actor, action }) => actor !== 'controller' && !action.endsWith('_refused');
 
 /** The migration is no longer on the page, so nothing may act on it. */
 export function leave() {
@@ -65,7 +85,9 @@ export function wire(afterCommand) {
     ], throttle);
   });
   byId('cutover').addEventListener('click', () =>
-    ask('cutover', 'Cut over', [field('percent', 'Percent of the slices, in all', { value: 100, max: 100, step: 'any' })]));
+    ask('cutover', 'Cut over', page.detail.status.index
+      ? [h('input', { name: 'percent', type: 'hidden', value: 100 })]
+      : [field('percent', 'Percent of the slices, in all', { value: 100, max: 100, step: 'any' })]));
   byId('approve').addEventListener('click', () => ask('approve', 'Approve', []));
 
   byId('dialog-cancel').addEventListener('click', () => byId('dialog').close());
@@ -102,7 +124,7 @@ function requestAsked() {
 /** A dry run of exactly what the button would send. */
 async function preview() {
   const mine = ++previews;
-  asking.tried = JSON.stringify(page.detail.basis);
+  asking.tried = circumstances();
   byId('dialog-confirm').disabled = true;
   const invalid = byId('dialog-form').querySelector('input:invalid');
   fill('dialog-preview', h('p', { class: invalid ? 'bad' : 'muted' }, invalid?.validationMessage ?? 'Trying it, with no effect…'));
@@ -123,17 +145,18 @@ async function run(sent) {
   // With its name, because the page may be another's by now.
   tell(described(outcome, false, `${migration} · `));
   result = outcome.reply && { since, ...outcome.reply };
+  if (outcome.problem?.status === 409) refusal = { since: null, codes: (outcome.problem.blockers ?? []).map(({ code }) => code) };
   refresh();
 }
 
 function tell(line) {
-  result = null;
+  result = refusal = null;
   fill('outcome', line);
 }
 
 /** Whether the audit log has a later command than the one whose result is on the page. */
 function isOutdated(audit) {
-  const commands = audit.filter(({ number, actor, action }) => number > result.since && actor !== 'controller' && !action.endsWith('_refused'));
+  const commands = audit.filter((entry) => entry.number > result.since && isCommand(entry));
   const own = commands.findIndex(({ detail }) => detail === result.message);
   return (own >= 0 || !result.changed) && own < commands.length - 1;
 }

@@ -7,15 +7,19 @@ const KEYS_SHOWN = 20;
 
 /** One item for each code, because 300 routers can each bring a blocker. */
 export function blockerList(blockers) {
-  const groups = Map.groupBy(blockers, (blocker) => blocker.code);
+  const groups = Map.groupBy(distinct(blockers), (blocker) => blocker.code);
   return h('ul', { class: 'blockers' }, [...groups.values()].map(item));
 }
+
+const distinct = (blockers) => new Map(blockers.map((blocker) => [blocker.code + blocker.message, blocker])).values();
 
 function item([first, ...more]) {
   return h('li', { 'data-code': first.code },
     h('strong', {}, words(first.code)), ' · ', first.message,
-    more.length > 0 && h('span', { class: 'muted' }, ` (and ${count(more.length)} more)`),
     keys(first.keys),
+    more.length > 0 && h('details', {},
+      h('summary', { class: 'muted' }, `and ${count(more.length)} more`),
+      more.map((other) => h('div', {}, other.message, keys(other.keys)))),
     first.next && h('div', { class: 'next' }, first.next));
 }
 

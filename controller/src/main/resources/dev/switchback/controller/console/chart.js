@@ -25,7 +25,7 @@ export function chart([samples, target, width]) {
   const x = (second) => width - RIGHT - ((end - second) / seconds) * (width - LEFT - RIGHT);
   const highest = (field) => Math.max(...points.map((point) => point[field]));
   const slowest = Math.min(highest('worst'), target ? target * MOST_TARGETS_HIGH : Infinity);
-  const latency = scale(LATENCY, Math.max(slowest, highest('median'), target * 1.2));
+  const latency = scale(LATENCY, Math.max(slowest, target * 1.2));
   const rate = scale(RATE, highest('rate'));
   const area = points.map((point) => `L${x(point.second)} ${rate.y(point.rate)}`).join('');
   return [

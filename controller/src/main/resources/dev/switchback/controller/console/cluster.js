@@ -3,7 +3,7 @@
 import { blockerList } from './blockers.js';
 import { h, panel, pill, table } from './dom.js';
 import { hasEnded, headline, tone } from './standing.js';
-import { count, moment, words } from './words.js';
+import { count, groupInWords, moment, words } from './words.js';
 
 const link = (name, attributes, ...children) =>
   h('a', { href: `#${new URLSearchParams({ name })}`, ...attributes }, children);
@@ -63,19 +63,19 @@ export function drawCluster(seen, name) {
     next: status.next,
   }));
   const behind = cluster.routers.filter((router) => !router.current).map((router) => router.name);
-  panel('cluster', { name, work, datasets: cluster.datasets, agents: cluster.agents, behind }, page);
+  panel('cluster', { name, work, datasets: cluster.datasets, groups: seen.groups, agents: cluster.agents, behind }, page);
 }
 
 const card = (title, content) => h('section', { class: 'card' }, h('h2', {}, title), content);
 
-const page = ({ name, work, datasets, agents, behind }) => [
+const page = ({ name, work, datasets, groups, agents, behind }) => [
   name && h('p', { class: 'card' }, 'No migration or index is named ', h('code', {}, name), '.'),
   card('Migrations and indexes', work.length === 0
     ? h('p', { class: 'muted' }, 'None is running. To begin: ', h('code', {}, `switchback ${datasets.length ? 'start' : 'adopt'} FILE`))
     : table(['Name', 'Dataset', 'Stands at', 'Needs you', 'Next'], work.map(({ line: [each, text, colour], dataset, codes, next }) =>
       [link(each, {}, each), dataset, pill(colour, text), h('span', { class: 'bad' }, codes.join(', ')), next && h('code', {}, next)]))),
   datasets.length > 0 && card('Datasets', table(['Name', 'Stage', 'Store', 'Shards', 'Layout', 'Epoch', 'Blockers'], datasets.map((each) =>
-    [each.name, each.stage, each.store, each.shards, each.layout, each.epoch, blockerList(each.blockers)]))),
+    [[each.name, groups[each.name] && h('div', { class: 'muted' }, groupInWords(groups[each.name]))], each.stage, each.store, each.shards, each.layout, each.epoch, blockerList(each.blockers)]))),
   behind.length > 0 && card('Routers behind', h('div', { class: 'keys scroll' }, behind.map((router) => h('code', {}, router)))),
   card('Agents', h('div', { class: 'scroll' }, table(['Name', 'State', 'Shards'], agents.map((agent) =>
     [agent.name, pill(agent.live ? 'good' : 'bad', agent.live ? 'live' : 'silent'), agent.shards.join(', ')])))),

@@ -25,7 +25,9 @@ export const fill = (id, ...children) => byId(id).replaceChildren(...present(chi
 export function panel(id, data, draw) {
   const key = JSON.stringify(data);
   if (drawn.get(byId(id)) !== key) {
+    const opened = [...byId(id).querySelectorAll('details')].map((details) => details.open);
     fill(id, draw(data));
+    byId(id).querySelectorAll('details').forEach((details, at) => { details.open = Boolean(opened[at]); });
     drawn.set(byId(id), key);
   }
 }

@@ -2,28 +2,27 @@
 
 import { blockerList } from './blockers.js';
 import { chart } from './chart.js';
-import { byId, h, panel, pill } from './dom.js';
+import { byId, h, panel, pill, table } from './dom.js';
 import { drawMap } from './map.js';
-import { gateOf, hasEnded, headline, outages, tone } from './standing.js';
-import { compact, count, counted, moment, span, words } from './words.js';
+import { gateOf, hasEnded, headline, isBeingRebuilt, isIndexItself, outages, tone } from './standing.js';
+import { compact, count, counted, groupInWords, moment, span, words } from './words.js';
 
 const STEPS = ['Expand', 'Backfill', 'Verify', 'Cutover', 'Window', 'Approve', 'Contract'];
 const STEP_OF_PHASE = { expand: 0, backfill: 1, verify: 2, verified: 3, cutover: 3, canary: 3, rollback: 3, contract: 6, contracted: 7 };
 const VERDICTS = { open: ['good', 'open'], blocked: ['idle', 'not yet'], already_so: ['idle', 'nothing to do'] };
 
 const codesOf = (blockers) => [...new Set(blockers.map((blocker) => blocker.code))];
-const isIndexItself = (status) => status.index?.name === status.name;
 
 export function drawMigration(seen) {
   const { detail } = seen;
   const { status } = detail;
   const attention = seen.attention[status.name] ?? [];
   const secondsLeft = status.window_ends_at && (Date.parse(status.window_ends_at) - Date.parse(seen.at)) / 1000;
-  panel('title', [status.name, tone(status, attention), headline(status), status.dataset, status.epoch], title);
+  panel('title', [status.name, tone(status, attention), headline(status), status.dataset, seen.groups[status.dataset], status.epoch], title);
   panel('steps', stepStates(detail, secondsLeft), (states) => states.map((state, at) =>
     h('li', { class: state, 'aria-current': state === 'now' && 'step' }, STEPS[at])));
   panel('answers', [goOn(detail, attention, secondsLeft), goBack(detail)], (both) => both.map(answer));
-  panel('figures', hasEnded(status) ? [] : figures(status, secondsLeft), (all) => all.map(([label, value, note]) =>
+  panel('figures', hasEnded(status) || isBeingRebuilt(status) ? [] : figures(status, secondsLeft), (all) => all.map(([label, value, note]) =>
     h('div', {}, h('dt', {}, label), h('dd', {}, value, h('small', {}, note)))));
 
   byId('working').hidden = detail.shards.length === 0;
@@ -33,11 +32,13 @@ export function drawMigration(seen) {
   const faultCodes = ['misfits', 'differences', ...codesOf(detail.shards.flatMap((shard) => shard.faults))];
   panel('faults', [status.name, status.blockers.filter((blocker) => faultCodes.includes(blocker.code))], faults);
   panel('routers', [status.routers, status.epoch, detail.lagging_routers], routers);
+  byId('port').hidden = !seen.sessions;
+  panel('sessions', seen.sessions?.groups ?? [], sessions);
 }
 
-const title = ([name, colour, line, dataset, epoch]) => [
+const title = ([name, colour, line, dataset, group, epoch]) => [
   h('h1', {}, name, pill(colour, line)),
-  h('p', { class: 'muted' }, `dataset ${dataset} · epoch ${epoch}`),
+  h('p', { class: 'muted' }, `dataset ${dataset}${group ? `, ${groupInWords(group)}` : ''} · epoch ${epoch}`),
 ];
 
 /** The window runs while verification and approval go on, so each of the last steps has a state of its own. */
@@ -72,8 +73,13 @@ function goBack(detail) {
   const reply = (colour, text, more) => ({ question: 'The way back', colour, text, notes: status.notes, ...more });
   const gate = gateOf(detail, 'rollback');
   if (status.phase.startsWith('contract')) return reply('idle', 'None: contract cannot be undone.');
-  if (!gate && isIndexItself(status) && status.index.migration) {
+  if (!gate && isBeingRebuilt(status)) {
     return reply('idle', `That is on the page of its migration, ${status.index.migration}.`, { command: `switchback status ${status.index.migration}` });
+  }
+  if (!gate && status.phase === 'rollback') {
+    return status.blockers.length > 0
+      ? reply('bad', 'The rollback waits for this:', { blockers: status.blockers, command: wayOut(status) })
+      : reply('busy', 'It is being rolled back.', { notes: status.waiting });
   }
   if (!gate) return reply('idle', 'No migration is running, so there is nothing to undo.');
   if (gate.verdict === 'blocked') return reply('bad', 'Rollback would be refused:', { blockers: gate.blockers });
@@ -82,9 +88,15 @@ function goBack(detail) {
     return reply('bad', 'A rollback would wait for this:', { blockers: outage, command: wayOut(status) });
   }
   if (gate.verdict === 'open') {
-    return reply('good', 'Roll back hands all traffic to the old layout. Both stay written.', { command: `switchback rollback ${status.name}` });
+    const after = outage.length === 0 ? ' Both stay written.' : '';
+    return reply('good', `Roll back hands all traffic to the old layout.${after}`, { command: `switchback rollback ${status.name}` });
   }
   if (status.phase === 'rollback') return reply('busy', 'It is being rolled back.');
+  if (outage.length > 0) {
+    const onlyOtherStore = outage.every(({ code }) => code === 'mirror_unavailable' || code === 'suspended');
+    const command = onlyOtherStore ? `switchback rollback --all --detach ${status.name}` : null;
+    return reply('warn', 'Nothing is cut over. Removing all that it added would wait for this:', { blockers: outage, command });
+  }
   return reply('good', 'Nothing is cut over. To remove all that it added:', { command: `switchback rollback --all ${status.name}` });
 }
 
@@ -147,6 +159,16 @@ const faults = ([name, found]) =>
     blockerList(found),
     found.some((fault) => fault.code === 'misfits') && h('p', { class: 'muted' }, 'To list them all: ', h('code', {}, `switchback misfits ${name}`)),
   ];
+
+function sessions(groups) {
+  const alike = Map.groupBy(groups, ({ role, application, database, anchor }) => JSON.stringify([role, application, database, anchor]));
+  return groups.length === 0 ? h('p', { class: 'muted' }, 'None.') : table(['Role', 'Application', 'Database', 'Sessions', 'At a handoff'],
+    [...alike.values()].map((all) => {
+      const [{ role, application, database, anchor }] = all;
+      const total = all.reduce((sum, group) => sum + group.count, 0);
+      return [role, application, database, count(total), anchor ? h('span', { class: 'warn' }, `ended, for ${anchor}`) : 'kept'];
+    }));
+}
 
 const routers = ([all, epoch, lagging]) => [
   h('p', { class: lagging.length > 0 ? 'warn' : 'muted' }, `${count(all - lagging.length)} of ${count(all)} have confirmed epoch ${epoch}.`),

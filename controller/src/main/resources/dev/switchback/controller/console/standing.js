@@ -4,6 +4,11 @@ import { percentSoFar, words } from './words.js';
 
 export const hasEnded = (status) => ['contracted', 'rolled_back'].includes(status.phase);
 
+export const isIndexItself = (status) => status.index?.name === status.name;
+
+/** The page of an index, whose figures and pace are then those of its migration. */
+export const isBeingRebuilt = (status) => isIndexItself(status) && Boolean(status.index.migration);
+
 export function headline(status) {
   const progress = {
     backfill: ` ${percentSoFar(status.copied_records, status.total_records)}%`,

@@ -10,6 +10,11 @@ export const compact = (number) => COMPACT.format(number).replace('K', 'k');
 
 export const words = (code) => code.replaceAll('_', ' ');
 
+export const groupInWords = (tables) => {
+  if (tables.includes('*')) return 'a whole database';
+  return tables.length > 3 ? `a group of ${tables.slice(0, 3).join(', ')} and ${count(tables.length - 3)} more` : `a group of ${tables.join(', ')}`;
+};
+
 export const clock = (time) => new Date(time).toLocaleTimeString('en-GB');
 
 export const moment = (time) => `${new Date(time).toLocaleDateString('sv')} ${clock(time)}`;

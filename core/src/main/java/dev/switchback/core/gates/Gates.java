@@ -146,7 +146,7 @@ public final class Gates {
                     "window_open",
                     windowEnd == null
                             ? "the window for rollback starts when a cutover has finished"
-                            : "the window for rollback runs until " + windowEnd,
+                            : "the window for rollback runs until " + FreezeGate.inWords(windowEnd),
                     "wait until it has run"));
         }
         if (!migration.approved()) {

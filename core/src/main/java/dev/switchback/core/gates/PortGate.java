@@ -44,7 +44,7 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
         return dataset.moving() && !sessions.groups().isEmpty();
     }
 
-    /** @param whole every link is to be cut over */
+    /** With {@code whole}, every link is to be cut over. */
     public List<Blocker> againstCutover(boolean whole) {
         return !dataset.moving()
                 ? List.of()

@@ -117,7 +117,7 @@ public sealed interface Subject {
 
         @Override
         public String loss() {
-            return "the new store is out of reach";
+            return "the new store, " + dataset.running().plan().store() + ", is out of reach";
         }
 
         @Override
@@ -204,7 +204,8 @@ public sealed interface Subject {
 
         @Override
         public String loss() {
-            return "a layout of index " + index.name() + " refuses writes, or is out of reach";
+            return "a layout of index " + index.name() + " refuses writes, or store " + index.store()
+                    + " is out of reach";
         }
 
         @Override

@@ -143,6 +143,13 @@ public final class MigrationStanding {
         return ladder.remedy().orElse(orders.stage() == MigrationOrders.Stage.MIRRORING ? ladder.stepUp() : null);
     }
 
+    /** Whether a move's new store serves some slices, and is out of reach. */
+    boolean hasLostItsAuthority() {
+        return orders.stage() == MigrationOrders.Stage.MIRRORING
+                && subject.slicesCutOver() > 0
+                && dataset.shards().stream().anyMatch(subject::storeIsLost);
+    }
+
     private boolean isDetached() {
         return migration.detach() != null && !migration.removing();
     }

@@ -123,6 +123,9 @@ public final class Statuses {
         boolean atWork = held ? hasUnreported(Subject.of(dataset)) : standing.storesAtWork();
         boolean busy = blockers.isEmpty() && (atWork || awaitsRouters(dataset));
         next = blockers.isEmpty() && !held ? standing.nextCommand(busy) : next;
+        if (next != null && !next.leadsBack() && standing.hasLostItsAuthority()) {
+            next = Next.detach(migration.name());
+        }
         Gates.addOtherCodes(blockers, standing.blockers(state, now));
         return new MigrationStatus(
                 migration.name(),

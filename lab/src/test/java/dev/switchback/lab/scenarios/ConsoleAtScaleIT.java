@@ -109,7 +109,12 @@ class ConsoleAtScaleIT {
             browser.awaitCount("#routers code", 300);
             browser.click("#cutover");
             browser.click("#dialog-confirm");
-            browser.awaitText("[data-gate=contract]", "(and 299 more)");
+            browser.awaitText("[data-gate=contract]", "and 299 more");
+            browser.click("[data-gate=contract] [data-code=router_unconfirmed] summary");
+            assertThat(browser.text("[data-gate=contract] details[open] > div")
+                            .lines()
+                            .distinct())
+                    .hasSize(299);
             browser.awaitCount("[data-gate=contract] [data-code=router_unconfirmed]", 1);
             browser.emulate(400, "light");
             Scenario.await(

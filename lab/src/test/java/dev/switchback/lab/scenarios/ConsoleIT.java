@@ -11,6 +11,8 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,16 +110,34 @@ class ConsoleIT extends QuillmarkScenario {
         browser.type("[name=target_p99_millis]", "70");
         browser.awaitText("#dialog-preview", "70");
         run("throttle", "--max-rate", "250");
+        browser.awaitText("#dialog-preview", "250");
         browser.click("#dialog-confirm");
         browser.awaitText("#outcome", "Committed");
         assertThat(status().throttle()).isEqualTo(new Throttle(70, 250));
 
         browser.click("#cutover");
         browser.awaitText("#dialog-preview", "32 of 32 slices");
+        operator.run(
+                "freezes",
+                "add",
+                migration,
+                "--from",
+                "2020-01-01 00:00",
+                "--until",
+                LocalDate.now(ZoneOffset.UTC).plusDays(2) + " 00:00",
+                "--zone",
+                "UTC");
+        browser.awaitText("#dialog-preview", "frozen");
+        operator.run("freezes", "lift", migration);
+        browser.awaitText("#dialog-preview", "32 of 32 slices");
         run("rollback", "--all");
         start("--wait");
         confirmInVain();
         assertThat(status().slicesCutOver()).isZero();
+        await("a later command clears the refusal", () -> {
+            run("verify");
+            return browser.count("#outcome .bad") == 0;
+        });
 
         browser.click("#cutover");
         browser.script("location.hash = 'name=other'");

@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.load.FleetToken;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +22,37 @@ class MoveConsoleIT extends MoveScenario {
             assertThat(browser.text("#answers")).doesNotContain("Roll back hands all traffic");
             if (victim == Side.NEW) {
                 browser.awaitText(".answer:last-child", "switchback rollback --detach " + migration);
+                assertThat(status().next()).contains("rollback --detach");
             }
             cluster.restartWhatIsDown();
         }
         awaitRest();
+    }
+
+    @Test
+    void beforeCutoverItListsThePortsSessionsAndOffersToDoWithoutAStoreThatIsDown() {
+        startWithAuthority(Side.OLD);
+        closedAtTheEnd(new SqlSession(
+                        DirectShards.onPort(
+                                cluster.fleet(),
+                                cluster.fleet().sql(),
+                                status().dataset(),
+                                cluster.shards().count()),
+                        0))
+                .run("LISTEN jobs");
+        Browser browser = closedAtTheEnd(new Browser());
+        browser.open(cluster.fleet().controllers().getFirst() + "/#name=" + migration);
+        browser.signIn(FleetToken.of(cluster.fleet()));
+        browser.awaitText("#sessions", "ended, for a LISTEN");
+        browser.awaitText(".answer:last-child", "switchback rollback --all " + migration);
+
+        cluster.kill(Side.NEW.server);
+
+        browser.awaitText(".answer:last-child", "switchback rollback --all --detach " + migration);
+        browser.awaitText(".answer:last-child .blockers", Side.NEW.store);
+        browser.screenshot("move");
+        cluster.restartWhatIsDown();
+        awaitRest();
+        browser.expectNoComplaints();
     }
 }

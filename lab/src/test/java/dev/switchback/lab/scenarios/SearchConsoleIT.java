@@ -17,15 +17,15 @@ class SearchConsoleIT extends SearchScenario {
         browser.signIn(FleetToken.of(cluster.fleet()));
         visit(browser, first, "contracted");
         visit(browser, INDEX, "serving");
-        assertThat(browser.text("#actions button")).isEqualTo("Pause\nThrottle…\nVerify");
+        assertThat(browser.text("#actions button")).isEqualTo("Verify");
+        assertThat(browser.text("#figures")).isEmpty();
         browser.screenshot("index");
 
         visit(browser, migration, "verified");
         browser.click("#cutover");
-        browser.type("[name=percent]", "50");
-        browser.awaitText("#dialog-preview", "switch all at once");
+        browser.awaitText("#dialog-preview", "The result would be");
+        assertThat(browser.count("#dialog-fields label")).isZero();
         browser.screenshot("dialog");
-        browser.type("[name=percent]", "100");
         browser.click("#dialog-confirm");
         browser.awaitCount(".shards .slice.new", Cluster.SHARDS);
         awaitRestAt(Phase.WINDOW);
@@ -41,6 +41,8 @@ class SearchConsoleIT extends SearchScenario {
         cluster.kill(SERVER);
         browser.awaitCount(".shard.stopped", Cluster.SHARDS);
         assertThat(browser.text(".shard .label")).doesNotContain("verified");
+        browser.click("nav a[href='#name=" + migration + "']");
+        browser.awaitText(".answer:last-child", "switchback rollback --all --detach " + migration);
         cluster.restartWhatIsDown();
         browser.awaitCount(".shard.stopped", 0);
         awaitRestAt(Phase.VERIFIED);

@@ -2,6 +2,7 @@ package dev.switchback.protocol.operator;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.routing.PortSessions;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param controllers the URL of each that answers, by name
  * @param attention for each migration, index and dataset, the blockers that have lasted and need an operator
  * @param detail absent unless the name is that of a migration or an index
+ * @param groups the tables of each dataset that is a group, as its file names them
+ * @param sessions those of the SQL port, if that one is a move; they may be a few seconds old
  * @param timeline of that one, oldest first
  * @param audit the latest entries about that one and an index's migrations or, with no name, about anything, oldest first
  */
@@ -29,6 +32,8 @@ public record Overview(
         ClusterStatus cluster,
         Map<String, List<Blocker>> attention,
         @Nullable MigrationDetail detail,
+        Map<String, List<String>> groups,
+        @Nullable PortSessions sessions,
         List<Sample> timeline,
         List<History.Entry> audit) {
     public static final String PATH = "/v1/overview";

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.DurationText;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -216,7 +217,8 @@ public record Looker(DatasetShard datasetShard) {
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {
             blockers.add(Blocker.of(
                     "old_layout_written",
-                    "plain SQL wrote the old layout within the last " + quietSeconds + " s",
+                    "plain SQL wrote the old layout within the last "
+                            + DurationText.brief(Duration.ofSeconds(quietSeconds)),
                     "move that application to the new tables, and let that time pass"));
         }
         return blockers;
