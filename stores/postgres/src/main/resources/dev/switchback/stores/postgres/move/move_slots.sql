@@ -5,8 +5,16 @@
 -- that have been used. They mean something only in the run that wrote them, and each readmit empties them.
 
 -- name: functions
+-- Each link's slots, in order. They last as long as the move, so the planner may look them up once for a session.
+CREATE FUNCTION ${code}.slots() RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN (SELECT jsonb_object_agg(link, ARRAY(
+            SELECT to_regclass(concat(${moveName}, '.slot_', link, '_', n))::oid FROM generate_series(0, 64) n))
+          FROM unnest(ARRAY[${ownLinks}]) link);
+END $switchback$;
+
 CREATE FUNCTION ${code}.slot(_link integer, _number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
-  SELECT to_regclass(concat(${moveName}, '.slot_', _link, '_', _number))
+  SELECT (${code}.slots() #>> ARRAY[_link::text, _number::text])::oid::regclass
 $switchback$;
 
 CREATE FUNCTION ${code}.in_slot(_link integer, _number integer) RETURNS bigint LANGUAGE sql AS $switchback$
