@@ -26,6 +26,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** An agent process. */
@@ -62,8 +63,16 @@ public final class AgentNode implements AutoCloseable {
         return node;
     }
 
+    private CompletableFuture<DataReply> serveOnChannel(Record request) {
+        return switch (request) {
+            case SettleRequest settle -> shards.serve(settle);
+            case PortRequest question -> shards.serve(question);
+            default -> shards.serve((DataRequest) request);
+        };
+    }
+
     private void routes(Router router) {
-        router.get(Channel.PATH).handler(new RouterChannel.Service(shards::serve, payloads, shards.hops()));
+        router.get(Channel.PATH).handler(new RouterChannel.Service(this::serveOnChannel, payloads, shards.hops()));
         for (String path : List.of(DataRequest.PATH, PortRequest.PATH)) {
             router.post(path).handler(payloads.admitting((context, problem) -> {
                 var _ = Payloads.send(context, new DataReply.Failed(problem));

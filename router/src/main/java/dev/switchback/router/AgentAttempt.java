@@ -5,7 +5,6 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
-import dev.switchback.protocol.data.Packed;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.router.AgentLink.Outcome;
@@ -192,7 +191,7 @@ final class AgentAttempt implements Channel.Receiver {
 
     private Record read(int status, byte[] body) {
         if (!search) {
-            return (Record) (channel != null ? Packed.reply(body) : Json.read(body, DataReply.class));
+            return (Record) (channel != null ? link.all().format().reply(body) : Json.read(body, DataReply.class));
         }
         return status == 200
                 ? Json.read(body, SearchReply.class)

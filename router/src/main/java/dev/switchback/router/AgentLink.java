@@ -2,8 +2,6 @@ package dev.switchback.router;
 
 import dev.switchback.node.Channel;
 import dev.switchback.protocol.data.DataReply;
-import dev.switchback.protocol.data.DataRequest;
-import dev.switchback.protocol.data.Packed;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
@@ -15,10 +13,11 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's ways to one agent, and its belief about whether that agent is up. Small reads and writes go on a
+ * One event loop's ways to one agent, and its belief about whether that agent is up. Small calls go on a
  * {@link Channel} while one is open and well. Everything else goes by HTTP/2, so no call waits for a channel to open.
  *
  * <p>An agent is believed down from a failed connection or probe until it is heard from, so no client's write is spent
@@ -79,7 +78,7 @@ final class AgentLink {
     Future<Outcome> call(
             String path, Object message, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
         AgentAttempt call = new AgentAttempt(this, safety, timeout, impatient, share);
-        if (!(message instanceof DataRequest request && sentOnChannel(call, request))) {
+        if (!(all.format().carries(message) && sentOnChannel(call, message))) {
             open(all.http2(), HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
                     .onComplete(opened -> call.send(opened, message), unreachable -> {
                         down = true;
@@ -89,19 +88,17 @@ final class AgentLink {
         return call.outcome();
     }
 
-    private boolean sentOnChannel(AgentAttempt call, DataRequest request) {
+    private boolean sentOnChannel(AgentAttempt call, Object message) {
         if (channel == null || channel.isClosed()) {
             openChannel();
             return false;
         }
-        if (!channel.takesCalls() || request.bodyLength() > Channel.REQUEST_BYTES) {
+        Optional<byte[]> packed =
+                channel.takesCalls() ? all.format().pack(message, Channel.REQUEST_BYTES) : Optional.empty();
+        if (packed.isEmpty()) {
             return false;
         }
-        byte[] packed = Packed.bytes(request);
-        if (packed.length > Channel.REQUEST_BYTES) {
-            return false;
-        }
-        call.send(channel, packed);
+        call.send(channel, packed.get());
         all.callsOnChannels().increment();
         return true;
     }
@@ -113,7 +110,7 @@ final class AgentLink {
         upgradedAtNanos = System.nanoTime();
         upgrade = open(all.http1(), HttpMethod.GET, Channel.PATH, limits.writeTimeout())
                 .compose(request -> request.putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
-                        .putHeader(HttpHeaders.UPGRADE, Packed.FORMAT)
+                        .putHeader(HttpHeaders.UPGRADE, all.format().upgrade())
                         .idleTimeout(limits.writeTimeout().toMillis())
                         .exceptionHandler(_ -> {})
                         .connect()

@@ -2,6 +2,7 @@ package dev.switchback.router;
 
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.data.ChannelFormat;
 import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
@@ -27,13 +28,14 @@ final class AgentLinks {
      */
     record Shared(
             Vertx vertx,
+            ChannelFormat format,
             HttpClient http2,
             HttpClient http1,
             String authorization,
             Deadlines suspicions,
             Counter callsOnChannels) {}
 
-    AgentLinks(NodeServer server, NodeConfig config, Limits limits) {
+    AgentLinks(NodeServer server, NodeConfig config, Limits limits, ChannelFormat format) {
         Vertx vertx = server.vertx();
         this.limits = limits;
         HttpClientOptions options = new HttpClientOptions()
@@ -48,6 +50,7 @@ final class AgentLinks {
         }
         this.shared = new Shared(
                 vertx,
+                format,
                 vertx.createHttpClient(options),
                 vertx.createHttpClient(new HttpClientOptions(options).setProtocolVersion(HttpVersion.HTTP_1_1)),
                 "Bearer " + config.token(),

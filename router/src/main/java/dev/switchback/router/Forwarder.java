@@ -8,6 +8,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.RecordResult;
@@ -86,7 +87,7 @@ final class Forwarder {
         }
     }
 
-    Forwarder(NodeServer server, NodeConfig config, Routes routes, Limits limits) {
+    Forwarder(NodeServer server, NodeConfig config, Routes routes, Limits limits, ChannelFormat format) {
         this.vertx = server.vertx();
         this.routes = routes;
         this.limits = limits;
@@ -95,7 +96,7 @@ final class Forwarder {
         this.paced = new Retries(vertx);
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
-        this.links = new AgentLinks(server, config, limits);
+        this.links = new AgentLinks(server, config, limits, format);
     }
 
     void requireRoom(String dataset, int shard, boolean write, Budget.Share share) {

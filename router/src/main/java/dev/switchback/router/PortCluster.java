@@ -3,6 +3,7 @@ package dev.switchback.router;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
@@ -26,7 +27,7 @@ final class PortCluster implements PortFleet {
     PortCluster(NodeServer server, NodeConfig config, Routes routes, Limits limits) {
         this.routes = routes;
         this.loop = server.vertx().getOrCreateContext();
-        this.forwarder = new Forwarder(server, config, routes, limits);
+        this.forwarder = new Forwarder(server, config, routes, limits, ChannelFormat.PORT);
     }
 
     @Override

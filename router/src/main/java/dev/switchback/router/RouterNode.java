@@ -5,6 +5,7 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.router.port.RoutedDatabases;
 import dev.switchback.router.port.SessionCensus;
@@ -68,7 +69,7 @@ public final class RouterNode implements AutoCloseable {
             SqlPort port = opened;
             Predicate<HttpServerRequest> forPort = port == null ? _ -> false : callsOfNodes(server, port, databases);
             server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
-                Forwarder forwarder = new Forwarder(server, config, routes, limits);
+                Forwarder forwarder = new Forwarder(server, config, routes, limits, ChannelFormat.RECORDS);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 SlowClients slowClients = new SlowClients(server.vertx(), limits);
                 Turnstile turnstile =

@@ -100,11 +100,7 @@ public final class LinkTraffic implements Serving {
             // Not apart, whose 503 would have it sent again.
             case PortRequest.Land(var sealed) ->
                 timed(admission.admit(
-                        sealed.parts().stream()
-                                .filter(Objects::nonNull)
-                                .mapToInt(String::length)
-                                .sum(),
-                        () -> Admission.onOwnThread(() -> new DataReply.Decided(commit.land(sealed)))));
+                        sealed.chars(), () -> Admission.onOwnThread(() -> new DataReply.Decided(commit.land(sealed)))));
         };
     }
 

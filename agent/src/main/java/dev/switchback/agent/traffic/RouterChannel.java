@@ -5,6 +5,7 @@ import dev.switchback.node.Channel;
 import dev.switchback.node.Channel.Frame;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Packed;
@@ -16,36 +17,39 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Serves the reads and writes that one router sends on its {@link Channel}. */
+/** Serves the calls that one router sends on its {@link Channel}. */
 public final class RouterChannel {
     private static final int OK = 200;
     private static final int BAD_REQUEST = 400;
     private static final byte[] NOTHING = {};
 
+    private final ChannelFormat format;
     private final Context context;
     private final Channel channel;
     private final Service service;
 
     /** What all of an agent's channels lead to. */
-    public record Service(Function<DataRequest, CompletableFuture<DataReply>> serve, Payloads payloads, Hops hops)
+    public record Service(Function<Record, CompletableFuture<DataReply>> serve, Payloads payloads, Hops hops)
             implements Handler<RoutingContext> {
 
         @Override
         public void handle(RoutingContext call) {
-            if (!Packed.FORMAT.equals(call.request().getHeader(HttpHeaders.UPGRADE))) {
-                throw new ProblemException(400, "bad_request", "this path takes only an upgrade to " + Packed.FORMAT);
-            }
+            ChannelFormat format = ChannelFormat.ofUpgrade(call.request().getHeader(HttpHeaders.UPGRADE))
+                    .orElseThrow(() -> new ProblemException(
+                            400, "bad_request", "this path takes only an upgrade, as to " + Packed.FORMAT));
             Context context = call.vertx().getOrCreateContext();
             call.response()
                     .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
-                    .putHeader(HttpHeaders.UPGRADE, Packed.FORMAT);
+                    .putHeader(HttpHeaders.UPGRADE, format.upgrade());
             call.request()
                     .toNetSocket()
-                    .onComplete(socket -> new RouterChannel(socket, context, this), _ -> call.fail(BAD_REQUEST));
+                    .onComplete(
+                            socket -> new RouterChannel(socket, format, context, this), _ -> call.fail(BAD_REQUEST));
         }
     }
 
-    private RouterChannel(NetSocket socket, Context context, Service service) {
+    private RouterChannel(NetSocket socket, ChannelFormat format, Context context, Service service) {
+        this.format = format;
         this.context = context;
         this.service = service;
         this.channel = Channel.answering(socket, this::receive);
@@ -59,10 +63,11 @@ public final class RouterChannel {
         }
         service.hops().note(frame.micros());
         try {
-            DataRequest request = Packed.request(frame.payload());
+            Record request = format.request(frame.payload());
+            boolean writes = request instanceof DataRequest data && data.writes();
             var _ = service.serve().apply(request).whenComplete((reply, failure) -> {
                 if (failure == null) {
-                    reply(frame, beganNanos, service.payloads().keptIfRoom(reply, request.writes()));
+                    reply(frame, beganNanos, service.payloads().keptIfRoom(reply, writes));
                 } else {
                     fail(frame, beganNanos, failure);
                 }
@@ -76,11 +81,11 @@ public final class RouterChannel {
     private void reply(Frame asked, long beganNanos, DataReply reply) {
         long bytes = Payloads.bytesOf(reply);
         if (bytes <= Payloads.SMALL_BYTES) {
-            channel.send(answer(asked, beganNanos, OK, Packed.bytes(reply)));
+            channel.send(answer(asked, beganNanos, OK, format.pack(reply)));
         } else {
             context.runOnContext(_ -> service.payloads()
                     .holdUntil(
-                            channel.sendInPieces(answer(asked, beganNanos, OK, Packed.bytes(reply))),
+                            channel.sendInPieces(answer(asked, beganNanos, OK, format.pack(reply))),
                             bytes,
                             context.owner(),
                             channel::close));

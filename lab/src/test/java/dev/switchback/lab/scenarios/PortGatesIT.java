@@ -54,6 +54,26 @@ class PortGatesIT extends PortScenario {
         assertThat(ofClerk.text("SELECT current_user")).isEqualTo(clerk);
     }
 
+    @Test
+    void thePortsCallsGoOnAChannelBeforeAndAfterCutover() {
+        adoptTally();
+        startMove();
+        SqlSession client = closedAtTheEnd(new SqlSession(port(), 0));
+        for (int stage = 0; stage < 2; stage++) {
+            long before = callsOnChannels();
+            await("a commit has used a channel", () -> {
+                client.run(COUNT);
+                return callsOnChannels() > before;
+            });
+            expectStoresAgreeOn("tally");
+            handOver();
+        }
+    }
+
+    private long callsOnChannels() {
+        return cluster.metric(cluster.fleet().routers(), "switchback_router_channel_calls_total");
+    }
+
     private void adoptTally() {
         adopt(
                 "CREATE TABLE tally (id integer PRIMARY KEY, n integer); INSERT INTO tally VALUES (1, 0)",

@@ -1,6 +1,7 @@
 package dev.switchback.protocol.data;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,4 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parts its records and steps, in the store's own notation, which nothing above the store reads
  */
-public record Sealed(Seal seal, List<@Nullable String> parts) {}
+public record Sealed(Seal seal, List<@Nullable String> parts) {
+    public int chars() {
+        return parts.stream().filter(Objects::nonNull).mapToInt(String::length).sum();
+    }
+}

@@ -114,7 +114,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
                 .with("isGroup", blueprint.isOfAGroup())
-.with("ownLinks", Sql.list(move.ownLinks(), String::valueOf))
+                .with("ownLinks", Sql.list(move.ownLinks(), String::valueOf))
                 .with(
                         "landLone",
                         blueprint.isOfAGroup() ? "false" : template().fill("${code}.land_lone(_link, _parcel)"))
