@@ -72,6 +72,29 @@ class QuietStepsTest {
     }
 
     @Test
+    void expandRaisesTheFencesOnlyAfterItsLock() throws SQLException {
+        rig.expand(SPLIT);
+
+        assertThat(transactionsOfTriggersAndFences()).hasSize(2);
+    }
+
+    @Test
+    void butUnderItWhereThatGivesEveryRecordTheNewEpoch() throws SQLException {
+        rig.database.alter("INSERT INTO " + NAMES.state() + ".forms VALUES ('owed', 0, '{}')");
+
+        rig.expand(SPLIT);
+
+        assertThat(transactionsOfTriggersAndFences()).hasSize(1);
+    }
+
+    private List<String> transactionsOfTriggersAndFences() throws SQLException {
+        return rig.database.texts(
+                NAMES.template()
+                        .fill(
+                                "SELECT xmin::text FROM pg_trigger WHERE tgname = 'switchback_update' UNION SELECT xmin::text FROM ${state}.fences"));
+    }
+
+    @Test
     void theBuildCommitsOnce() throws SQLException {
         rig.expand(SPLIT).copy().verify();
         assertThat(rig.database.texts("""

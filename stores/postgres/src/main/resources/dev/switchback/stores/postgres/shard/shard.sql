@@ -71,6 +71,14 @@ EXECUTE format('CREATE MATERIALIZED VIEW IF NOT EXISTS %s.ballast AS SELECT repe
   SELECT least(4000, coalesce(sum(pg_total_relation_size(coalesce(relid, to_regclass(name)))), 0) / 1000)::integer
   FROM ${state}.state, unnest(tables) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true));
 
+-- name: if_behind_least_epoch
+-- A write must not get an earlier epoch than reads show.
+DO $switchback$ BEGIN
+  IF (SELECT epoch FROM ${state}.least_epoch) > (SELECT min(epoch) FROM ${state}.fences) THEN
+    EXECUTE ${statement};
+  END IF;
+END $switchback$;
+
 -- name: shed_ballast
 ALTER MATERIALIZED VIEW IF EXISTS ${state}.ballast SET SCHEMA ${oldCode};
 

@@ -32,7 +32,7 @@ public record Facts(Blueprint blueprint) {
     }
 
     /** Brings the shard's note of its facts up to date, which keeps the rest of a look cheap. */
-    static void note(Session session, Names names) {
+    public static void note(Session session, Names names) {
         if (areKept(session, names)) {
             session.texts("SELECT " + names.code() + ".note_facts()");
         }
