@@ -58,8 +58,8 @@ class OpenSnapshotTest {
     }
 
     @Test
-    void aMoveStartsAndIsCutOverWhileABackupHoldsEveryTable() throws SQLException {
-        String shelved = "SELECT nspname FROM pg_namespace WHERE nspname ~ '^switchbackgone_'";
+    void aMoveStartsIsAmendedAndIsCutOverWhileABackupHoldsEveryTable() throws SQLException {
+        String shelved = "SELECT tablename FROM pg_tables WHERE schemaname ~ '^switchback(ex|gone)_'";
         try (MoveRig rig = adopted();
                 Connection backup = rig.old.connectApplication()) {
             String tables = rig.old
@@ -73,7 +73,8 @@ class OpenSnapshotTest {
                     "SET application_name = pg_dump; BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK " + tables
                             + " IN ACCESS SHARE MODE; SELECT 1");
 
-            Rig.served(rig.start().fill().cutOver().wrapped("UPDATE jobs SET tries = 1 WHERE id = 1"));
+            rig.start().fill().old.alter("CREATE INDEX ON jobs (tries)");
+            Rig.served(rig.amend().cutOver().wrapped("UPDATE jobs SET tries = 1 WHERE id = 1"));
 
             assertThat(rig.old.texts(shelved)).isNotEmpty();
             Database.execute(backup, "COMMIT");

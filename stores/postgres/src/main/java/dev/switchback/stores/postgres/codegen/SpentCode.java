@@ -44,7 +44,7 @@ public record SpentCode(Names names) {
     /** For a transaction that makes a schema in any case. */
     void drop(Session session) {
         if (session.hasSchema(names.spentCode())) {
-            session.execute(DeferredDrops.dropSchemas(names.spentCode()));
+            session.execute(DeferredDrops.dropSchemaUnlessRead(names.spentCode()));
         }
     }
 
