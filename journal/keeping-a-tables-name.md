@@ -3,6 +3,8 @@
 An application that nobody may change says `orders`. A plan could only make `orders_v2`, so even int to bigint needed a deployment. The
 name has to work before cutover, in the window, after a rollback and after contract.
 
+[The names now change at cutover](swapping-names-at-cutover.md), for the cost that is named below. The rest still holds.
+
 This entry was written afterwards, from the code and its commits. No alternative was built, so none has numbers.
 
 ## Options

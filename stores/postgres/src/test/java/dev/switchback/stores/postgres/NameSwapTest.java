@@ -11,6 +11,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Inspector;
@@ -21,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -127,6 +129,46 @@ class NameSwapTest {
     void anIdentityThatHasPassedTheOldTypesEndDoesNotStopTheWayBack() throws SQLException {
         rig.migrate(rig.draft(WIDEN)).database.alter("SELECT setval('orders_id_seq', 3000000000)");
         assertThat(keyType(rig.rollBack())).isEqualTo("integer");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            real          | float8        | 0.5                                  | true
+            date          | timestamp     | 2026-01-05                           | true
+            numeric(5, 1) | numeric(9, 2) | 1.5                                  | true
+            numeric(5, 1) | numeric(9, 1) | 1.5                                  | false
+            integer[]     | bigint[]      | {1}                                  | false
+            text          | mood          | glad                                 | false
+            mood          | text          | glad                                 | false
+            integer       | positive      | 1                                    | false
+            char(36)      | uuid          | a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11 | false
+            """)
+    void eachTypeIsMirroredBackAndPlanWarnsOfAFinerOne(String from, String to, String value, boolean finer)
+            throws SQLException {
+        String schema = """
+                CREATE TYPE mood AS ENUM ('glad'); CREATE DOMAIN positive AS integer CHECK (VALUE > 0);
+                CREATE TABLE orders (id integer PRIMARY KEY, v %1$s); CREATE TABLE notes (LIKE orders INCLUDING ALL);
+                INSERT INTO orders VALUES (1, '%2$s'); INSERT INTO notes TABLE orders""".formatted(from, value);
+        try (Rig typed = new Rig(schema, TABLES).adopt()) {
+            Plan plan = typed.draft(
+                    "ALTER TABLE orders ALTER v TYPE %1$s USING v::%1$s; ALTER TABLE notes ALTER v TYPE %1$s USING v::%1$s"
+                            .formatted(to));
+            assertThat(typed.rehearse(plan).warnings().stream()
+                            .map(Blocker::code)
+                            .anyMatch("finer_type"::equals))
+                    .isEqualTo(finer);
+
+            typed.migrate(plan)
+                    .database
+                    .write("INSERT INTO orders VALUES (2, '%1$s'); INSERT INTO notes VALUES (2, '%1$s')"
+                            .formatted(value));
+            typed.put("3", typed.get("2").record().replaceFirst("2", "3"));
+
+            assertThat(typed.verify().mirror().faults()).isEmpty();
+            assertThat(typed.rollBack().database.texts("SELECT v::text FROM (TABLE orders UNION ALL TABLE notes) t"))
+                    .hasSize(6)
+                    .containsOnly(value);
+        }
     }
 
     @Test

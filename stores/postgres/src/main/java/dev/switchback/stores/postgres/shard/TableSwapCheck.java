@@ -231,6 +231,14 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                             "narrow_reference",
                             column + ", and refers to a column of " + each.table() + " whose type changes",
                             "change its type too"));
+            each.ask(session(), "finer").stream()
+                    .filter(_ -> atCutover)
+                    .forEach(
+                            column -> remarks.warn(
+                                    "finer_type",
+                                    each.table() + "." + column
+                                            + " no longer rounds as it did, and from cutover until contract a value that its old type would round is refused",
+                                    "have the application write only rounded values until then, or give the plan a short reversible_for"));
             List<Part> made = Replacement.partsOf(session(), each.staged());
             each.parts().stream()
                     .filter(Part::arbiter)

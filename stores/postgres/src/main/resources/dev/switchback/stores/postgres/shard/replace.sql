@@ -284,6 +284,20 @@ WHERE attrelid IN (old_id, new_id) AND attgenerated <> '' AND attname NOT IN (SE
 ${pair}
 SELECT format('%I from %s to %s', name, was, becomes) FROM namesake WHERE was <> becomes ORDER BY attnum
 
+-- name: finer
+-- The columns whose old type would round what the new one keeps.
+${pair},
+side AS (
+  SELECT attnum, attname, attrelid = old_id AS is_old, typcategory, CASE
+    WHEN typname IN ('int2', 'int4', 'int8') THEN 0
+    WHEN typname = 'numeric' AND atttypmod >= 0 THEN (((atttypmod - 4) & 2047) # 1024) - 1024
+    WHEN typname IN ('float4', 'float8', 'numeric') THEN 1000 + array_position('{float4, float8, numeric}', typname)
+    WHEN typname = 'date' THEN -1
+    WHEN typcategory = 'D' THEN coalesce(nullif(atttypmod, -1), 6) END AS places
+  FROM pair, pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid IN (old_id, new_id))
+SELECT quote_ident(attname) FROM side o JOIN side n USING (attname, typcategory)
+WHERE o.is_old AND NOT n.is_old AND o.places < n.places ORDER BY o.attnum
+
 -- name: harmful_casts
 -- Each view or policy that may read a retyped column, with each type to which the server would cast the old one unasked. Such a cast
 -- does no harm if it would also cast the new one, unless that is a type like citext, which has its own operators.

@@ -63,9 +63,12 @@ WHERE NOT EXISTS (SELECT FROM (${after}) n WHERE (${newKey}) = (${key}) AND ${co
 -- Of a sample, the copied records that hold nothing to carry, and yet differ between the amended layouts.
 SELECT ${code}.label_of(key) FROM (SELECT unnest(${code}.keys_between(NULL, NULL, ${sample})) AS key EXCEPT SELECT unnest(${inOld} || ${inNew})) s,
   LATERAL (SELECT (s.key).*) k
-WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND mirrored = ${mirror})
-  AND NOT EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches})
-  AND NOT EXISTS (SELECT FROM ${state}.differences t WHERE ${versionMatches}) AND ${code}.diagnose(key) IS NOT NULL LIMIT 5
+-- As a join, it may be planned so that the sample is compared anew for each row of versions.
+WHERE CASE WHEN (SELECT mirrored FROM ${state}.versions t WHERE ${versionMatches}) = ${mirror}
+                AND NOT EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches})
+                AND NOT EXISTS (SELECT FROM ${state}.differences t WHERE ${versionMatches})
+           THEN ${code}.diagnose(key) IS NOT NULL END
+LIMIT 5
 
 -- name: keys_with_values
 SELECT ${key} FROM ${table} t WHERE (${keyColumns}) IS NOT NULL AND (${holdsValue})
