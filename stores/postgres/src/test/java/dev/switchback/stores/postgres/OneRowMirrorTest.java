@@ -146,6 +146,19 @@ class OneRowMirrorTest {
     }
 
     @Test
+    void aRowThatATriggerWritesAgainIsMirroredAsItEnds() throws SQLException {
+        rig.database.alter("""
+                CREATE FUNCTION shout() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN UPDATE orders SET note = upper(note) WHERE id = NEW.id; RETURN NULL; END $$;
+                CREATE TRIGGER shout AFTER UPDATE ON orders FOR EACH ROW WHEN (NEW.note <> upper(NEW.note))
+                EXECUTE FUNCTION shout()""");
+        rig.migrate(rig.draft(RETYPE));
+        rig.database.write("UPDATE orders SET note = 'loud' WHERE id = 1");
+        assertThat(rig.database.texts("SELECT note FROM switchbacknew_things.orders WHERE id = 1"))
+                .containsExactly("LOUD");
+    }
+
+    @Test
     void aMisfitGetsNoRowUntilAllOfItFits() throws SQLException {
         rig.expand(rig.draft(RETYPE)).copy().verify();
         rig.database.write("INSERT INTO lines VALUES (1, 4, 's4', 1000), (2, 4, 's4', 1)");
