@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
@@ -206,6 +207,32 @@ class DraftsTest {
                         INSERT INTO people (id, name) VALUES (%1$d, 'Late'); COMMIT""".formatted(id++));
             }
             assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRehearsalDoesNotWaitForWritersOfATableThatTheNewOneRefersTo() throws SQLException {
+        try (Rig rig = shop("events").adopt()) {
+            rig.database.write("BEGIN; UPDATE people SET name = 'Busy'");
+
+            assertThat(rig.rehearse(rig.draft("ALTER TABLE events PARTITION BY LIST (kind)"))
+                            .sampledRecords())
+                    .isEqualTo(9);
+        }
+    }
+
+    @Test
+    void anUnprovenNotNullOutlastsContract() throws SQLException {
+        try (Rig rig = shop("events")) {
+            assumeTrue(rig.database.hasRelease(18));
+            rig.database.alter("ALTER TABLE events ADD CONSTRAINT coded NOT NULL code NOT VALID");
+            rig.adopt()
+                    .migrate(rig.draft("ALTER TABLE events ALTER id TYPE bigint"))
+                    .verify()
+                    .contract();
+
+            assertThatThrownBy(() -> rig.database.write("INSERT INTO events VALUES (50, 1, now(), 'Uncoded')"))
+                    .hasMessageContaining("not-null");
         }
     }
 }

@@ -146,21 +146,32 @@ class LookAheadTest {
 
     @Test
     void itStopsAtTheSampleRatherThanHoldUpWriters() throws SQLException {
-        try (PlanningRig rig = rig(0, "REFERENCES shops")) {
+        try (PlanningRig rig = rig(0, "REFERENCES shops", "; LOCK shops IN SHARE MODE")) {
             Misfits found = rig.lookAhead(ENOUGH);
             assertThat(found.triedRecords()).isEqualTo(Rehearsal.SAMPLE);
             assertThat(found.incomplete()).contains("hold up the writers of shops,");
         }
     }
 
+    @Test
+    void aForeignKeyHoldsUpNobody() throws SQLException {
+        try (PlanningRig rig = rig(0, "REFERENCES shops")) {
+            assertThat(rig.lookAhead(ENOUGH).incomplete()).isNull();
+        }
+    }
+
     private static PlanningRig rig(int newShards, String ruleOfShop) throws SQLException {
+        return rig(newShards, ruleOfShop, "");
+    }
+
+    private static PlanningRig rig(int newShards, String ruleOfShop, String furtherSql) throws SQLException {
         ObjectNode spec = Json.MAPPER.createObjectNode().put("schema", SCHEMA).put("new_shards", newShards);
         spec.set("dataset", Json.MAPPER.readTree("{\"items\": [\"id\"], \"parts\": [\"item\"]}"));
         spec.set("to", Json.MAPPER.readTree("""
             {"keep": [],
-             "create": "CREATE TABLE goods (id bigint PRIMARY KEY, shop integer %s, code text NOT NULL UNIQUE, size integer)",
+             "create": "CREATE TABLE goods (id bigint PRIMARY KEY, shop integer %s, code text NOT NULL UNIQUE, size integer)%s",
              "tables": {"goods": {"record_key": ["id"], "rows": "SELECT id, shop, code, (parts -> 0 ->> 'size')::integer AS size FROM record"}},
-             "record": "SELECT id, shop, code, jsonb_build_array(jsonb_build_object('size', size::text)) AS parts FROM goods"}""".formatted(ruleOfShop)));
+             "record": "SELECT id, shop, code, jsonb_build_array(jsonb_build_object('size', size::text)) AS parts FROM goods"}""".formatted(ruleOfShop, furtherSql)));
         return new PlanningRig(spec);
     }
 }

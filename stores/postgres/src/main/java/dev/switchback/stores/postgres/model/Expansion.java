@@ -299,6 +299,20 @@ public record Expansion(
                 .fill("UPDATE ${state}.state SET expansion = ${expansion};");
     }
 
+    /**
+     * These tables, after the others that the held-back keys refer to. Adding or dropping a key locks its parent, and an application
+     * that writes the parent first would deadlock with a step that came to it last.
+     */
+    public List<String> withParents(Session session, List<String> tables) {
+        Stream<String> parents = heldBack.stream()
+                .map(ForeignKey::parent)
+                .distinct()
+                .filter(parent -> !tables.contains(parent)
+                        && !newTables().contains(parent)
+                        && session.isTrue("SELECT has_table_privilege(to_regclass(?), 'UPDATE') IS TRUE", parent));
+        return Stream.concat(parents, tables.stream()).toList();
+    }
+
     /** What contract drops with nothing to take its name. */
     public List<DropTarget> dropped() {
         return doomed.stream().filter(each -> !replaces(each.table())).toList();

@@ -29,6 +29,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.ForeignKeyStubs;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.StaleReads;
@@ -101,17 +102,18 @@ public record Rehearsal(
         if (shadowed) {
             OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(session, old, table, id)));
         }
-        session.execute("SET LOCAL lock_timeout = '200ms'");
         LayoutId nextId = new LayoutId(request.layout().id().value() + 1);
-        Expansion expansion = Expansion.run(
-                session,
-                request.layout(),
-                plan,
-                nextId,
-                shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";",
-                // Against the real tables, because their copies have no rights or row security.
-                () -> replacements.forEach(
-                        new OverwrittenTraits(session, Objects.toString(plan.create(), ""))::requireNone));
+        // Against the real tables, because their copies have no rights or row security.
+        Runnable whenCreated = () ->
+                replacements.forEach(new OverwrittenTraits(session, Objects.toString(plan.create(), ""))::requireNone);
+        String lock = shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";";
+        // Tables outside the dataset have no copies, and a foreign key would keep them locked throughout.
+        Optional<Expansion> unlocked = shadowed
+                ? ForeignKeyStubs.expand(session, names, request.layout(), plan, nextId, whenCreated)
+                : Optional.empty();
+        session.execute("SET LOCAL lock_timeout = '200ms'");
+        Expansion expansion =
+                unlocked.orElseGet(() -> Expansion.run(session, request.layout(), plan, nextId, lock, whenCreated));
         requireSafeguards(session, old, doomed, expansion);
         Conversions.requireSettings(session, expansion.replacements(), plan.create());
         Layout next = request.layout().successor(nextId, plan);

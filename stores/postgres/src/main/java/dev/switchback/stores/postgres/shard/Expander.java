@@ -48,7 +48,8 @@ final class Expander {
             if (datasetShard.beginFrom(installed, session, "REPEATABLE READ")) {
                 Plan plan = migration.plan();
                 LayoutId id = migration.layout().id();
-                Expansion expansion = ForeignKeyStubs.expand(session, datasetShard.names(), dataset.layout(), plan, id)
+                Expansion expansion = ForeignKeyStubs.expand(
+                                session, datasetShard.names(), dataset.layout(), plan, id, () -> {})
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
                 new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingLayout(expansion.objects());
                 session.commit(TriggerCode.closeUntilMirrored(template, expansion.newTables())
@@ -90,7 +91,9 @@ final class Expander {
                     + datasetShard.lockOnlyTables(expansion.newTables(), LockMode.WRITERS, attempt));
             datasetShard.commitSwap(
                     session,
-                    blueprint.old().tableNames(),
+                    keysFirst
+                            ? expansion.withParents(session, blueprint.old().tableNames())
+                            : blueprint.old().tableNames(),
                     LockMode.WRITERS,
                     attempt,
                     (keysFirst ? PostgresMirror.attachKeys(template, expansion, true) : "")

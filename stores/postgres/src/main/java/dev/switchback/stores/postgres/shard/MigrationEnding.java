@@ -107,11 +107,11 @@ final class MigrationEnding {
                     + replaced.drop()
                     + code.seal()
                     + (expansion.swapped() ? "" : fences.finish());
+            List<String> all = expansion.withParents(session, locked);
             if (expansion.doomed().stream().allMatch(each -> each.column() != null)) {
-                datasetShard.commitSwap(session, locked, LockMode.EVERYONE, attempt, statements);
+                datasetShard.commitSwap(session, all, LockMode.EVERYONE, attempt, statements);
             } else {
-                session.commit(
-                        datasetShard.lock(locked, replaced.sequences(), LockMode.EVERYONE, attempt) + statements);
+                session.commit(datasetShard.lock(all, replaced.sequences(), LockMode.EVERYONE, attempt) + statements);
             }
             spent.empty(session);
         });
@@ -161,7 +161,8 @@ final class MigrationEnding {
             String removal = salvage.ofOtherTables(expansion.objects())
                     + Expansion.remove(new InUse(session, datasetShard.names()).unused(expansion.objects()));
             // The columns go first, under the lock, because an adopted record is whatever columns there are.
-            String locks = datasetShard.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
+            String locks = datasetShard.lockExisting(
+                    session, expansion.withParents(session, before.tables()), LockMode.EVERYONE, attempt);
             if (!unused.isEmpty()) {
                 session.execute(locks + dropCode() + removal + DropTarget.dropStatements(unused));
                 locks = "";
