@@ -201,7 +201,8 @@ public record PostgresSide(
 
     @Override
     public Basis basis() {
-        try (Session session = datasetShard.server().foreground()) {
+        // The slices are closed meanwhile, and the sessions of the looks have these plans.
+        try (Session session = datasetShard.server().brief()) {
             // No verdict covers a row that is in no record.
             return new Basis(Keyless.fault(session, datasetShard.names())
                     .map(Blocker::code)
