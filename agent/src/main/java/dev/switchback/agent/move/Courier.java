@@ -43,6 +43,7 @@ public final class Courier {
     private final Landed landed = new Landed();
     private final OutboxVacuum outboxVacuum;
     private final Freight freight;
+    private final Express express;
     private volatile boolean backlog;
     private volatile boolean hasMetBulk;
     private volatile long takeDueNanos = System.nanoTime();
@@ -51,7 +52,8 @@ public final class Courier {
     /** @param fence records it in the sender, and says whether that has it */
     private record Suspension(Epoch epoch, BooleanSupplier fence) {}
 
-    Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads) {
+    Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads, Express express) {
+        this.express = express;
         this.sender = sender;
         this.receiver = receiver;
         this.outboxVacuum = new OutboxVacuum(sender::compact);
@@ -67,7 +69,14 @@ public final class Courier {
 
     /** The same for these records alone, which may then go ahead of a backlog. */
     CompletableFuture<Outbox.Taken> settle(List<List<String>> keys, @Nullable OwnParcel own, Duration patience) {
-        return rounds.next(keys, own, patience);
+        // It must not overtake an earlier version, which the mirror would then decline.
+        if (own == null || rounds.hasWaiters() || !mayLand(List.of(own))) {
+            return rounds.next(keys, own, patience);
+        }
+        return express.offer(() -> landOwn(List.of(own)))
+                .map(landing -> landing.thenCompose(
+                        done -> done ? CompletableFuture.completedFuture(NOTHING_TAKEN) : rounds.next(keys, patience)))
+                .orElseGet(() -> rounds.next(keys, own, patience));
     }
 
     /** Settles what nobody waits for: direct SQL at once, and the rest now and then. */
@@ -192,19 +201,28 @@ public final class Courier {
 
     private boolean carryOwn(Rounds<Outbox.Taken>.Round round) {
         List<OwnParcel> own = round.takeOwnParcels();
+        return mayLand(own) && round.deliver(() -> landOwn(own));
+    }
+
+    private boolean mayLand(List<OwnParcel> own) {
         Suspension latest = suspension;
-        if (own.isEmpty()
-                || own.size() > FEW
-                || landed.isFull()
-                || trouble().isPresent()
-                || (latest != null
-                        && own.stream()
-                                .anyMatch(each ->
-                                        latest.epoch().isAfter(each.version().epoch())))
-                || !round.deliver(() -> receiver.landOwn(own))) {
-            return false;
+        return !own.isEmpty()
+                && own.size() <= FEW
+                && !landed.isFull()
+                && trouble().isEmpty()
+                && (latest == null
+                        || own.stream()
+                                .noneMatch(each ->
+                                        latest.epoch().isAfter(each.version().epoch())));
+    }
+
+    private boolean landOwn(List<OwnParcel> own) {
+        long began = System.nanoTime();
+        boolean isStored = receiver.landOwn(own);
+        express.noteLanding(Duration.ofNanos(System.nanoTime() - began));
+        if (isStored) {
+            landed.add(own);
         }
-        landed.add(own);
-        return true;
+        return isStored;
     }
 }

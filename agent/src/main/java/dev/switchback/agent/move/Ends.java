@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.traffic.Rounds;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param courier carries the old store's writes to the new one
  * @param commit takes the new store's writes to the old one
  */
-public record Ends(int link, End old, End next, Courier courier, Commit commit, Resolver resolver) {
+public record Ends(int link, End old, End next, Courier courier, Commit commit, Resolver resolver, Distance distance) {
 
     /** Longer than the new store lets a paused holder keep its transaction. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
@@ -36,19 +37,27 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
         Link shards = orders.slicing().link(link);
         String oldName = orders.store().shardName(shards.from());
         String newName = Objects.requireNonNull(migration.move()).store().shardName(shards.to());
+        Distance distance = new Distance(Math.ceilDiv(
+                orders.shards().size(), migration.move().store().shards().size()));
         Side old = driver.openSide(orders, link, true);
         Decisions decisions = old.decisions();
         Seals seals = driver.openSide(orders, link, false).seals();
         Resolver resolver = new Resolver(oldName, decisions, seals);
         Commit commit = new Commit(oldName, decisions, old.fences(), seals, resolver::keepRunning, threads);
-        Side next = driver.openNewSide(orders, link, new RoutedHolder(commit));
+        Side next = driver.openNewSide(orders, link, new RoutedHolder(commit, distance));
         return new Ends(
                 link,
                 new End(oldName, orders.layout().id(), old),
                 new End(newName, migration.layout().id(), next),
-                new Courier(old.outbox(), next.outbox(), newName, threads),
+                new Courier(
+                        old.outbox(),
+                        next.outbox(),
+                        newName,
+                        threads,
+                        new Express(distance, Rounds.HANGING.dividedBy(2), threads)),
                 commit,
-                resolver);
+                resolver,
+                distance);
     }
 
     /** It goes on only for those who are waiting. */

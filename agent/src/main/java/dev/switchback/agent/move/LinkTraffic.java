@@ -47,7 +47,13 @@ public final class LinkTraffic implements Serving {
             Confirmer confirmer = end.equals(ends.old()) ? ofOld : new NewStoreConfirmer(ends, orders.slicing());
             traffic.put(
                     end.layout(),
-                    new Traffic(end.side().shard().authority(), confirmer, orders.slicing(), ends.link(), shared));
+                    new Traffic(
+                            end.side().shard().authority(),
+                            confirmer,
+                            orders.slicing(),
+                            ends.link(),
+                            shared,
+                            end.equals(ends.old()) ? () -> 0 : ends.distance()::furtherCalls));
         }
     }
 

@@ -6,9 +6,10 @@ import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
+import java.time.Duration;
 
 /** Ends each transaction that this agent has in the new store: a lone write, a group, a batch, or a repair. */
-record RoutedHolder(Commit commit) implements Committer {
+record RoutedHolder(Commit commit, Distance distance) implements Committer {
     /** The code of a write that the old store's fence has turned away. */
     static final String STALE = "stale_epoch";
 
@@ -16,7 +17,9 @@ record RoutedHolder(Commit commit) implements Committer {
     public void commit(Held transaction) {
         switch (commit.land(transaction.sealed())) {
             case Verdict.Yes yes -> {
+                long began = System.nanoTime();
                 end(transaction::commit, "the old store has it, and the new one has yet to be given it: ");
+                distance.noteCall(Duration.ofNanos(System.nanoTime() - began));
                 if (yes.unconfirmed() != null) {
                     throw unknown(yes.unconfirmed());
                 }

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ public final class Lanes {
 
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
-    private final int width;
+    private final IntSupplier width;
     private final Gathering gathering;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
@@ -50,7 +51,7 @@ public final class Lanes {
      * @param headStart how long a running group has the store to itself, unless many are waiting
      * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
      */
-    public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
+    public Lanes(IntSupplier width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
         this.gathering = new Gathering(headStart);
         this.threads = threads;
@@ -91,7 +92,7 @@ public final class Lanes {
 
     /** Waking a thread costs more than all else here, so none is woken while a lane is on its way to the queue. */
     private void openLane() {
-        if (running == gathering.groupsInStore() && running < width) {
+        if (running == gathering.groupsInStore() && running < width.getAsInt()) {
             threads.execute(this::drain);
             running++;
         }

@@ -154,6 +154,11 @@ public final class Rounds<T> {
         return outage.trouble(HANGING);
     }
 
+    /** Whether anyone waits for a round that has yet to begin. */
+    public synchronized boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
     public Outage outage() {
         return outage;
     }

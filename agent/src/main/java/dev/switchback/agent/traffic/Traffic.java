@@ -24,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,17 @@ public final class Traffic {
             ShadowReads shadowReads) {}
 
     public Traffic(Authority authority, Confirmer confirmer, Slicing slicing, int shard, Shared shared) {
+        this(authority, confirmer, slicing, shard, shared, () -> 0);
+    }
+
+    /** @param furtherLanes how many more groups of writes than usual may be in the store */
+    public Traffic(
+            Authority authority,
+            Confirmer confirmer,
+            Slicing slicing,
+            int shard,
+            Shared shared,
+            IntSupplier furtherLanes) {
         this.authority = authority;
         this.confirmer = confirmer;
         this.slicing = slicing;
@@ -80,8 +92,8 @@ public final class Traffic {
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
-        this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
-        this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
+        this.writes = new Lanes(() -> WRITE_LANES + furtherLanes.getAsInt(), headStart, shared.threads(), this::write);
+        this.reads = new Lanes(() -> READ_LANES, headStart, shared.threads(), this::read);
     }
 
     public CompletableFuture<DataReply> submit(List<Operation> operations) {

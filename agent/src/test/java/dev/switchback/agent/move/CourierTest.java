@@ -20,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each call that the courier makes to a store waits for the test to answer it. */
@@ -30,7 +31,9 @@ class CourierTest {
     private static final List<List<String>> KEY = List.of(List.of("7"));
 
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
-    private final Courier courier = new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start);
+    private final Express express = new Express(new Distance(1), PATIENCE, Thread.ofVirtual()::start);
+    private final Courier courier =
+            new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start, express);
 
     private record Call(String name, CompletableFuture<Object> answer) {}
 
@@ -166,6 +169,24 @@ class CourierTest {
         carry(expect("take []"), taken(false));
         assertThat(waiter.join()).isEqualTo(taken(false));
         assertThat(courier.hasLanded(List.of("7"), VERSION)).isFalse();
+    }
+
+    @Test
+    void toADistantStoreOwnParcelsGoSideBySideAndOneThatIsDeclinedIsTaken() throws InterruptedException {
+        IntStream.range(0, 100).forEach(_ -> express.noteLanding(Duration.ofMillis(30)));
+        var first = write("7");
+        var ofFirst = expect("land own 1");
+        var second = write("8");
+        var ofSecond = expect("land own 1");
+
+        ofSecond.complete(true);
+        second.join();
+        ofFirst.complete(false);
+
+        var take = expect("take []");
+        assertThat(first).isNotDone();
+        carry(take, taken(false));
+        assertThat(first.join()).isEqualTo(taken(false));
     }
 
     private CompletableFuture<Outbox.Taken> write(String id) {

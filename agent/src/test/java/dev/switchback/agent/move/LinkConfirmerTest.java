@@ -12,6 +12,7 @@ import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,9 +41,14 @@ class LinkConfirmerTest {
     private static DataReply settle(boolean mirrorIsUp, long transaction) throws InterruptedException {
         Outbox own = fake(Outbox.class, Map.of("take", _ -> MORE, "clear", _ -> true));
         Outbox mirror = fake(Outbox.class, mirrorIsUp ? Map.of("land", _ -> true) : Map.of());
-        Courier courier =
-                new Courier(own, mirror, "leave-0", Thread.ofPlatform().daemon()::start);
-        Ends ends = new Ends(0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null);
+        Courier courier = new Courier(
+                own,
+                mirror,
+                "leave-0",
+                Thread.ofPlatform().daemon()::start,
+                new Express(new Distance(1), Duration.ZERO, Runnable::run));
+        Ends ends =
+                new Ends(0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null, null);
         try {
             return new LinkConfirmer(ends, false, false)
                     .settle(new SettleRequest(

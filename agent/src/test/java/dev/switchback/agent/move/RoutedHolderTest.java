@@ -119,7 +119,7 @@ class RoutedHolderTest {
         Map<String, Function<Object[], Object>> ofHeld = new HashMap<>(scripted("commit", "rollBack"));
         ofHeld.put("sealed", _ -> SEALED);
         try {
-            new RoutedHolder(commit).commit(fake(Held.class, ofHeld));
+            new RoutedHolder(commit, new Distance(1)).commit(fake(Held.class, ofHeld));
             return null;
         } catch (StoreException e) {
             return e;

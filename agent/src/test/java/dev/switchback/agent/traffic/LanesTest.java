@@ -29,7 +29,7 @@ class LanesTest {
     private Executor threads = opened::add;
     private Runnable duringNextGroup = () -> {};
 
-    private final Lanes lanes = new Lanes(2, Duration.ZERO, lane -> threads.execute(lane), group -> {
+    private final Lanes lanes = new Lanes(() -> 2, Duration.ZERO, lane -> threads.execute(lane), group -> {
         groups.add(group.stream()
                 .map(pending -> pending.keys().stream().map(List::getFirst).collect(Collectors.joining("+")))
                 .collect(Collectors.joining(" ")));

@@ -20,6 +20,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.util.PGobject;
 
 /** One connection, with failures as {@link StoreException}s. */
 public final class Session implements AutoCloseable {
@@ -98,6 +99,19 @@ public final class Session implements AutoCloseable {
      * @param last statements that end with a query of one row
      */
     public record Envelope(String first, String last, Row<?> readerOfLast) {}
+
+    /**
+     * A parameter that may be null, for a query in an {@link Envelope}. The driver has the server describe a statement with a
+     * parameter of no type, and from then on takes a round trip of its own before it.
+     */
+    public static Object typed(@Nullable Object value, String type) {
+        if (value != null) {
+            return value;
+        }
+        PGobject absent = new PGobject();
+        absent.setType(type);
+        return absent;
+    }
 
     /** The next {@link #query} begins a transaction, as {@link #begin} does, and goes out in this. */
     public void enclose(Envelope next) {

@@ -104,9 +104,9 @@ final class LoneCalls {
                 operation.kind().name(),
                 array(operation.key()),
                 operation.epoch().value(),
-                operation.body(),
-                array(operation.ifMatch()),
-                array(operation.ifNoneMatch()),
+                Session.typed(operation.body(), "varchar"),
+                Session.typed(array(operation.ifMatch()), "_varchar"),
+                Session.typed(array(operation.ifNoneMatch()), "_varchar"),
                 (int) rowWait.toMillis(),
                 allowedBytes);
     }
