@@ -22,6 +22,9 @@ And its `SELECT` waits for a round as its commit does, so 32 clients get 32 tran
 | The first write after cutover read `pg_locks` to see that it held the gate | The port says so in a setting | 0.26 ms alone, 1.7 with 32 clients |
 | After cutover a lone write was packed and landed as a set | It packs itself with no statement, and lands as one does before cutover | `bench cost`: 10.4 to 9.1, while before cutover went from 7.5 to 7.2 with no change |
 | Three calls to an agent could be under way, so with 32 sessions most missed a round | Eight | Not timed by itself |
+| A trace of a lone `UPDATE` through the port showed 2 ms each way between router and agent, by HTTP/2 | The port has a channel too | 12.2 to 9.7 ms before cutover; after it 10.5 against 9.1 to 10.4, which is within the noise |
+| Each look for orphans found each slot by its name | The planner does that once | Not timed by itself |
+| The seal's functions were cold at cutover, and the old store's basis was asked on a session without its plans | Warmed; asked on a session of the looks | Not timed |
 | Contract held the new store's writers while it shut out the old store's readers, which took 61 of their 93 ms | That comes first | Landings still wait for those 61 ms |
 
 The group's changes together took the servers' CPU for a transaction with 32 clients from 11.8 to 7.3 ms before cutover, and from 35 to 14 after it.
@@ -36,7 +39,22 @@ The group's changes together took the servers' CPU for a transaction with 32 cli
 
 The branches are made by the functions that make the other statements, so each is still written once. The new store now takes a parcel table by table, and in one statement only if a rule objects.
 
+## A distant store
+With the new store 30 ms away and 100 writes a second, the median write waited for so many round trips. It needs 1 before cutover, and 2 after.
+
+| | Before cutover | After |
+|---|---|---|
+| At first | 2.2 | 3.5 |
+| Own parcels land beside the rounds; nulls are sent with a type | 1.4 | 3.0 |
+| Up to eight lanes in the place of three | 1.4 | 2.3 |
+
+The nulls were a surprise. The driver has the server describe a statement that has a parameter of no type. It then knows that the result has no bound, and syncs before that statement ever
+after, for fear of a deadlock. That is from memory of its source; we saw only the gain. More lanes for every store were not built: near one they would open cold sessions after each stall,
+and make groups smaller. So both changes wait until 16 of the shortest calls in a row have taken 10 ms.
+
 ## Left, and why
+- **The longest wait in a move is still over 100 ms**: 148 at cutover, 80 at rollback and 143 at contract, with no failed request, in one run of 100,000 records on a quiet machine before the warming above.
+  The servers' logs of a smaller run show no one slow statement at cutover. Each session plans its first write, seal and landing for 10 to 30 ms, one after another. Four handoffs of the port on the busy machine took 29 to 97 ms.
 - **The courier is one line.** To pass that, a transaction of the port's would have to bring its own parcel and land beside the others. That needs a new rule for transactions that share a row, and a model of it. It is not built.
 - The courier measures its records and then reads them again, and each seal of SQL reads `pg_locks`.
 - A lone write after cutover, in µs: the landing 856, the write 764, the seal 324, the look for orphans 188, and the rest of its transaction 243. No one statement stands out any more.
