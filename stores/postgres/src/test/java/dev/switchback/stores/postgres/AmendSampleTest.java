@@ -7,6 +7,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.drift.Carry;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.plan.Rehearsal;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.Regeneration;
 import java.sql.SQLException;
@@ -19,7 +20,7 @@ class AmendSampleTest {
     @Test
     void eachRecordIsComparedOnceThoughTheStatisticsAreFromBeforeTheCopy() throws SQLException {
         try (Rig rig = new Rig("""
-                CREATE TABLE boxes (id bigint PRIMARY KEY, size integer); INSERT INTO boxes SELECT generate_series(1, 200)""", Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
+                CREATE TABLE boxes (id bigint PRIMARY KEY, size integer, note text); INSERT INTO boxes SELECT generate_series(1, 500)""", Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
             rig.database.alter("UPDATE boxes SET size = 1 WHERE id < 100; ANALYZE switchback_things.versions");
             rig.expand(rig.draft("ALTER TABLE boxes ALTER size TYPE bigint"))
                     .copy()
@@ -38,12 +39,14 @@ class AmendSampleTest {
                                 null,
                                 null)
                         .blueprint(session.begin(""), shard.installed().orElseThrow());
-                session.execute(new Carry(blueprint, new Changes.Found(List.of(), List.of()))
-                        .withSampledKeys(50)
-                        .with("sample", 50)
+                session.execute(new Carry(
+                                blueprint,
+                                new Changes.Found(List.of(new Changes.Column("public.boxes", null, "note")), List.of()))
+                        .withSampledKeys(Rehearsal.SAMPLE)
+                        .with("sample", Rehearsal.SAMPLE)
                         .render("codegen/drift/amend#unequal_records"));
             }
-            assertThat(rig.database.texts("SELECT last_value FROM compared")).containsExactly("50");
+            assertThat(rig.database.texts("SELECT last_value FROM compared")).containsExactly("" + Rehearsal.SAMPLE);
         }
     }
 }
