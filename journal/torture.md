@@ -62,7 +62,7 @@ which looks inside the stores.
 
 Of seeds 1000 to 1099, run as above, 49 ended, with 5,429,064 operations and 1,253 faults. Four failed: 1009 and 1017 broke P1 (1017 also P2), and 1013 and 1042 stalled.
 We then stopped the other 51, of which one had not begun, to spend the machines on the fixed code. None of those had logged a violation yet.
-[The manual](../docs/torture.md#latest-results) has the runs after the fixes, on fresh seeds.
+[The last long runs](last-long-runs.md) came after the fixes, on fresh seeds.
 
 ## Widening it to the database's everyday life
 

@@ -1,4 +1,4 @@
-# Each entry takes one safety rule out of the product. bin/mutants applies it to a scratch copy; see docs/simulator.md.
+# Each entry takes one safety rule out of the product. bin/mutants applies it to a scratch copy; see docs/internals/simulator.md.
 #   file   the end of one file's path; `text` occurs in it exactly once
 #   model  the same edit to the stores in memory, which find a seed quickly; PostgreSQL must then fail on that seed
 #   sequences  true if the seeds are to run sequences, and not storms

@@ -1,2 +1,2 @@
-/** The seeded simulator; see docs/simulator.md. {@link dev.switchback.simulator.Simulation} is one run. */
+/** The seeded simulator; see docs/internals/simulator.md. {@link dev.switchback.simulator.Simulation} is one run. */
 package dev.switchback.simulator;

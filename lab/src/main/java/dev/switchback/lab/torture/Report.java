@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** What a run prints last. docs/torture.md explains the fields. */
+/** What a run prints last. docs/internals/torture.md explains the fields. */
 record Report(
         long seed,
         long operations,
