@@ -30,3 +30,18 @@ a read together took 17 ms through the leader and 19 ms through a follower (medi
   profiled. Each of those routers is sent all 16,384 routes for every change, so sending differences is the thing to try.
 - Ratis was expected to call `notifyServerShutdown` after an entry fails to apply. A test waited 60 s for it in vain, so
   the state machine now reports that failure itself, and the process exits.
+
+## What whole watches cost
+
+Each watch is answered with the whole routing table or the whole orders. This is what that costs.
+
+Three controller processes with 400 MB heaps on one shared 32-core machine, with fsync on. One more process stood in for
+the agent and all routers, with no stores behind it. Each column is one run of a script that is not in the repository.
+
+| | 64 shards, 300 routers | 1,024 shards, 3,000 routers |
+|---|---|---|
+| A command and then a read, through a follower: median (worst) of 200 | 19 ms (58) | 37 ms (264) |
+| From a handoff's commit until all routers have confirmed: median (worst) of 10 | 82 ms (281) | 1.7 s (2.0) |
+| Leader's CPU during those handoffs | 0.6 cores | 1.3 cores |
+| Next command answered after the leader is killed, 3 times | 0.8 to 1.2 s | not run |
+| The same after the leader is paused | 0.6 to 2.1 s | not run |
