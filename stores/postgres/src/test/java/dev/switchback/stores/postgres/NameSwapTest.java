@@ -88,6 +88,17 @@ class NameSwapTest {
         }
     }
 
+    /** Every session plans its write anew after a swap. */
+    @Test
+    void aWritersFirstStatementDoesNotCompileOurQuestionAboutTheTriggers() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter("""
+                CREATE OR REPLACE VIEW switchbackfn_things.bypass AS
+                SELECT CASE WHEN set_config('test.jit', current_setting('jit'), true) = '' THEN '' END AS mark""");
+        rig.database.write("""
+                SET jit = on; UPDATE orders SET total = 0 WHERE id = 1; INSERT INTO notes VALUES (2, current_setting('test.jit'))""");
+        assertThat(rig.database.texts("SELECT note FROM notes WHERE id = 2")).containsExactly("off");
+    }
+
     @Test
     void aRollbackIsDoneBesideAReaderAndRenamesAfterIt() throws SQLException {
         rig.migrate(rig.draft(WIDEN));

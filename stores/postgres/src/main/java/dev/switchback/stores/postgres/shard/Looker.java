@@ -195,6 +195,10 @@ public record Looker(DatasetShard datasetShard) {
         if (expansion == null || expansion.handover() == null || expansion.swapped() || seen.verifiedRound() == 0) {
             return List.of();
         }
+        return inTheWayOfSwapping(session, expansion);
+    }
+
+    private static List<Blocker> inTheWayOfSwapping(Session session, Expansion expansion) {
         List<Blocker> blockers = TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
                 .blockers();
         session.commit("");
@@ -210,8 +214,7 @@ public record Looker(DatasetShard datasetShard) {
                     .filter(found -> !blockers.contains(found))
                     .ifPresent(blockers::add);
         } else if (!expansion.replacements().isEmpty()) {
-            blockers.addAll(TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
-                    .blockers());
+            blockers.addAll(inTheWayOfSwapping(session, expansion));
         }
         long quietSeconds = quietSeconds(plan);
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {

@@ -21,7 +21,8 @@ CREATE VIEW ${code}.bypass AS
   SELECT string_agg(concat_ws(' ', relation, ${code}.capture_mark(to_regclass(relation))), ',' ORDER BY relation) AS mark FROM ${code}.bypassed;
 
 -- Volatile, so that it sees a load which its caller has waited for.
-CREATE FUNCTION ${code}.bypass_now() RETURNS text LANGUAGE plpgsql AS $switchback$
+-- Its caller may have the writer's settings, and compiling this query takes 300 ms.
+CREATE FUNCTION ${code}.bypass_now() RETURNS text LANGUAGE plpgsql SET jit = off AS $switchback$
 BEGIN
   RETURN (SELECT mark FROM ${code}.bypass);
 END $switchback$;
