@@ -1,6 +1,6 @@
 # What 64 shards and 300 routers showed
 
-The figures and their method are in [the manual](../docs/benchmarks.md#figures-on-separate-machines). Each is from one run unless it says otherwise.
+The figures and their method are in [earlier-figures](earlier-figures.md#figures-on-separate-machines). Each is from one run unless it says otherwise.
 
 ## Checking 45 million records
 One load generator cannot send 50,000 requests a second over TLS, and a shared history would need a shared clock. But every promise that the checker

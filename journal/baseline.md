@@ -112,7 +112,7 @@ On a shared machine, with the fixes: self time by `track_functions` over 3,000 w
 By `perf`, the server spends 22% in starting executors, 13 to 17% in commits with their flush, and 2 to 3% in changing settings. So the number and size of the statements matter more than the settings.
 
 ## After the live path was rewritten
-`6b35b6d8` against `bf7bdb2`, in turn. docs/benchmarks.md has the medians of `cost`. These are all the runs, each part on its own virtual machine of 8 cores.
+`6b35b6d8` against `bf7bdb2`, in turn. [earlier-figures](earlier-figures.md#figures-of-the-live-path) has the medians of `cost`. These are all the runs, each part on its own virtual machine of 8 cores.
 An earlier series, of `58a3302d` on other machines, is beside them, because the machines differ by more than the runs do.
 
 | | `bf7bdb2` | `6b35b6d8` | `58a3302d` |

@@ -9,7 +9,7 @@ run to warm up, on an AMD EPYC virtual machine of 32 cores that ran nothing else
 bin/bench split --only switchback --runs 1 --seed 4127
 ```
 
-This is the default size: 700,000 employees on 4 shards of PostgreSQL 15, beside 4,000 writes and 4,000 reads a second. [docs/benchmarks.md](../docs/benchmarks.md#split) has the method.
+This is the default size: 700,000 employees on 4 shards of PostgreSQL 15, beside 4,000 writes and 4,000 reads a second. [docs/internals/benchmarks.md](../docs/internals/benchmarks.md#split) has the method.
 The peer and the limit were not run. All six histories passed the check, with no violation and no failed request.
 
 **The median time to verified went from 19 s to 76 s.** The ranges overlap, because the release's first run took 149 s, so three runs do not settle the size of the change.
@@ -70,7 +70,7 @@ In the fast mode the release took 18 and 19 s, and the fixed code 20 to 24 s.
 bin/bench cost --only adopted,split,move --records 5000 --calls 600 --seed 4127
 ```
 
-A ratio is our servers' CPU time over that of a plain statement on a twin server, with `fsync` off on both; [docs/benchmarks.md](../docs/benchmarks.md#cost) has the method. Every
+A ratio is our servers' CPU time over that of a plain statement on a twin server, with `fsync` off on both; [docs/internals/benchmarks.md](../docs/internals/benchmarks.md#cost) has the method. Every
 reply was checked, and all six runs passed. The change is that of the median ratio.
 
 | Request | Ratio before | Ratio after | Change | Ranges overlap | µs before | µs after |
@@ -88,7 +88,7 @@ reply was checked, and all six runs passed. The change is that of the median rat
 The host was busy in the second and third runs of both: the cores waited 22 to 54 s for it, against under 3 s in the first. The twin's own time varied up to twofold, so the
 microseconds say less than the ratios. Where the ranges overlap, three runs do not show a change.
 
-This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with the figures in docs/benchmarks.md. Keys are drawn evenly and requests
+This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with [those of the full run](earlier-figures.md#figures-of-the-live-path). Keys are drawn evenly and requests
 go one at a time. It does not measure a hot record, a rejected write, a batch, wrapped SQL, a bulk statement, an index, or a move that merges shards, and several fixes cost most there.
 
 ### At the end of the round

@@ -94,4 +94,4 @@ Of 201 samples of the refreshing threads, 85 were flushing segments, 39 rewritin
 those, 52 were walking the stack for OpenSearch's check of file permissions. That check is the server's sandbox, and real clusters have it, so it stays.
 
 **Not tried:** fewer bulks at once. Lucene flushes a segment for each thread that indexed at the same time, and each shard of the dataset has a
-courier of its own. [The figures](../docs/benchmarks.md#figures-of-reindex) have today's result.
+courier of its own. [The figures](earlier-figures.md#figures-of-reindex) have the result.
