@@ -29,7 +29,8 @@ changed since, and the rest is one round trip. The facts are read once more ther
 The names follow the shard's fences, not a command. So a restart, a restored disk, a declined cutover and a second agent need nothing of their own.
 No rule between stores changed, so neither did the models or the simulator.
 
-STALLS
+With pgbench's accounts, two foreign keys and a view, the slowest of 500 reads a second took 22 to 46 ms in seven swaps, and the slowest of 200
+writes 34 to 75 ms. That was one run, on a busy machine. Before it, writes took up to 390 ms: each session's first one had a catalog query compiled by JIT.
 
 ## What the way back needed
 - **The window's DDL now lands on the new table.** Waiting for `amend` would have left `rollback --all` stuck, since nothing can be amended
@@ -42,6 +43,8 @@ STALLS
 - **A rollback is reported before its rename,** and that ended its leave to cancel sessions. The shard's facts now say that it is renaming.
 
 ## Wrong guesses
+- That a view is always locked before its table. Three clients that read the table and then the view kept a cutover from ending in 20 s.
+  The order now alternates, and one turn tries all eight.
 - That the list of keys to validate could go on being a table that comes and goes. It now exists in the window, and `pg_dump` by a backup
   role failed on it. It is part of the stored schema.
 - That a removal could always swap back first. Making two layouts' functions attaches a partition, which an event trigger on `sql_drop`

@@ -13,12 +13,16 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.plan.Amender;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +125,33 @@ class NameSwapTest {
         assertThat(keyType(rig.upgrade())).isEqualTo("integer");
         assertThat(rig.look().namesDue()).isNull();
         assertThat(rig.database.texts("SELECT total FROM orders ORDER BY id")).containsExactly("10", "20", "30");
+    }
+
+    @Test
+    void aTransactionThatGoesOnFromTheTableToItsViewCannotDefeatEveryTry() throws Exception {
+        rig.database.alter("CREATE VIEW totals AS SELECT total FROM orders");
+        // Otherwise a try would give up within a second.
+        rig.database.alterAsSuperuser(
+                "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET deadlock_timeout = 100000', current_database()); END $$");
+        rig.reconnect().migrate(rig.draft(WIDEN));
+        try (Connection reader = rig.database.connectApplication()) {
+            Database.execute(reader, "BEGIN; TABLE orders");
+            assertThatThrownBy(rig.impatient()::rollBack).isInstanceOf(StoreException.class);
+
+            var secondTry = CompletableFuture.runAsync(
+                    () -> new PostgresShard(rig.datasetShard())
+                            .apply(rig.orders(), new LockAttempt(1, Duration.ofMinutes(1))),
+                    Thread::startVirtualThread);
+            while (rig.database
+                    .texts("SELECT pid FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted"
+                            + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())")
+                    .isEmpty()) {
+                assertThat(secondTry).isNotDone();
+            }
+            Database.execute(reader, "SET LOCAL lock_timeout = '20s'; TABLE totals; COMMIT");
+            secondTry.join();
+        }
+        assertThat(keyType(rig)).isEqualTo("integer");
     }
 
     @Test

@@ -27,6 +27,7 @@ import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +40,10 @@ import java.util.stream.Collectors;
  * always mirrored in the same way. All that takes time comes before the lock.
  */
 record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt attempt) {
-    /** A rollback goes on without the names after one turn, so that turn should get past a busy table's ordinary transactions. */
-    private static final int TRIES_ON_THE_WAY_BACK = 6;
+    /** Making the functions is most of a turn, so a turn tries several orders of its locks while its waits are short. */
+    private static final int MOST_TRIES = 8;
+
+    private static final Duration WAITS_OF_A_TURN = Duration.ofMillis(200);
 
     private record Standing(boolean verified, boolean settled) {}
 
@@ -107,6 +110,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         SwapScript.Written script = SwapScript.of(swap, names);
         SpentCode spent = new SpentCode(names);
         String statements = Sql.script(List.of(
+                swap.lockViews(),
                 template.render("shard/swap#require_unchanged"),
                 script.statements(),
                 template.render("shard/swap#trade_marks"),
@@ -120,11 +124,12 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 template.render("shard/swap#settle"),
                 code.seal(),
                 spent.setAside(session)));
-        commit(session, swap, locked, statements, expansion.swapped() ? TRIES_ON_THE_WAY_BACK : 1);
+        commit(session, swap, locked, statements);
         spent.empty(session);
     }
 
-    private void commit(Session session, TableSwap swap, List<String> locked, String statements, int tries) {
+    private void commit(Session session, TableSwap swap, List<String> locked, String statements) {
+        int tries = Math.clamp(WAITS_OF_A_TURN.dividedBy(attempt.patience()), 1, MOST_TRIES);
         session.execute("SAVEPOINT locking");
         for (int tried = 0; ; tried++) {
             LockAttempt next = new LockAttempt(attempt.number() + tried, attempt.patience());
@@ -133,7 +138,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                         session, swap.firstLocks(datasetShard, next), locked, LockMode.EVERYONE, next, statements);
                 return;
             } catch (StoreException e) {
-                if (e.kind() != StoreException.Kind.CONTENDED || attempt.number() > 0 || tried + 1 == tries) {
+                if (e.kind() != StoreException.Kind.CONTENDED || tried + 1 == tries) {
                     throw e;
                 }
                 // The pause lets those through who have queued behind this try.

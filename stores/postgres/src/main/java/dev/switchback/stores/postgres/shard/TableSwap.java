@@ -144,6 +144,7 @@ record TableSwap(
                         tables,
                         DatasetShard.LockMode.EVERYONE,
                         attempt)
+                + unlocked.tableSwap().lockViews()
                 + first);
         // Read afresh, because only now can nobody add to what hangs on the tables.
         TableSwapCheck locked = TableSwapCheck.of(session, expansion.replacements(), expansion);
@@ -163,13 +164,18 @@ record TableSwap(
     }
 
     /**
-     * Statements that lock what an application takes before it takes a table. A view always comes first. A sequence does
-     * for some applications and not for others, so that order alternates.
+     * Statements that lock what an application takes before it takes a table. Some take a view or a sequence after it
+     * instead, so eight tries go through every order.
      */
     String firstLocks(DatasetShard datasetShard, LockAttempt attempt) {
-        return Sql.lines(views.reversed(), View::giveToOwner)
+        return ((attempt.number() + attempt.number() / 4) % 2 == 0 ? lockViews() : "")
                 + datasetShard.sequencesFirst(
                         sequences.stream().map(Sequence::name).toList(), attempt);
+    }
+
+    /** LOCK would take their tables too. */
+    String lockViews() {
+        return Sql.lines(views.reversed(), View::giveToOwner);
     }
 
     List<String> namedRelations() {
