@@ -52,6 +52,11 @@ The nulls were a surprise. The driver has the server describe a statement that h
 after, for fear of a deadlock. That is from memory of its source; we saw only the gain. More lanes for every store were not built: near one they would open cold sessions after each stall,
 and make groups smaller. So both changes wait until 16 of the shortest calls in a row have taken 10 ms.
 
+## Mistakes
+- The short landing wrote the version by itself, and so passed over the step that tells an index of a counter which is used again. `SearchMoveIT` then missed an acknowledged write. It now declines such a record.
+- A router remembered a link's last failed settle until one succeeded, even into another move, and so refused a write that should have waited for a suspension. That was older than these changes,
+  and `SuspensionIT` met it on a shared fleet. A failure now counts only at its epoch.
+
 ## Left, and why
 - **The longest wait in a move is still over 100 ms**: 148 at cutover, 80 at rollback and 143 at contract, with no failed request, in one run of 100,000 records on a quiet machine before the warming above.
   The servers' logs of a smaller run show no one slow statement at cutover. Each session plans its first write, seal and landing for 10 to 30 ms, one after another. Four handoffs of the port on the busy machine took 29 to 97 ms.

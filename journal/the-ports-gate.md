@@ -30,7 +30,7 @@ link's outbox has another transaction's entry. Asking first would miss a commit 
 outbox and all insert into it would fail each other.
 
 ## Calls to agents
-Settles and vouches with the same epochs share a call, which must have begun after the session asked. Three may be under way: with one, most callers would wait out two
+Settles and vouches with the same epochs share a call, which must have begun after the session asked. Three could be under way at first, and [now eight](a-moves-live-write.md): with one, most callers would wait out two
 calls, and the agent shares its rounds anyway. The number was reasoned, and not measured. They pass no shedding, because a refusal after the commit is an unknown outcome.
 A landing is sent again only after an answer that says it was not taken. Routers accept none of these from a client, but for the settle that earlier wrappers need.
 

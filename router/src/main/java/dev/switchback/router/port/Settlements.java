@@ -1,11 +1,13 @@
 package dev.switchback.router.port;
 
 import dev.switchback.protocol.Backoff;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.router.sql.SqlRefusal;
 import java.time.Duration;
 import java.util.List;
@@ -29,8 +31,10 @@ final class Settlements {
     private final PortFleet cluster;
     private final SharedCalls<Void> calls = new SharedCalls<>();
 
-    /** Why each link's last settle has failed. */
-    private final Map<LinkOf, Throwable> failing = new ConcurrentHashMap<>();
+    private final Map<LinkOf, Failure> failing = new ConcurrentHashMap<>();
+
+    /** Why a link's last settle has failed. That says nothing of a later epoch, which may be a suspension or another move. */
+    private record Failure(Throwable cause, Epoch epoch) {}
 
     /** The message of a store's {@code SB001}. It may be about another dataset than the session's, which a key or trigger has written. */
     private record Note(String dataset, SqlTicket ticket, long transaction) {}
@@ -39,6 +43,18 @@ final class Settlements {
 
     Settlements(PortFleet cluster) {
         this.cluster = cluster;
+        cluster.watch(this::forgetEarlierFailures);
+    }
+
+    private void forgetEarlierFailures() {
+        failing.entrySet()
+                .removeIf(each ->
+                        !each.getValue().epoch().equals(epochOf(each.getKey().dataset())));
+    }
+
+    private Epoch epochOf(String dataset) {
+        DatasetRoutes routes = cluster.routes().datasets().get(dataset);
+        return routes == null ? Epoch.NONE : routes.epoch();
     }
 
     /** @param reads those of the session's own links. One that a note names needs no second round. */
@@ -61,6 +77,8 @@ final class Settlements {
         if (failing.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        // One may have come after the routes that outdate it.
+        forgetEarlierFailures();
         return refusing(
                 "40001",
                 "writes are not reaching every copy, so this one was not committed: ",
@@ -69,14 +87,14 @@ final class Settlements {
 
     /** One that is late gives the reason of the last failure. */
     private CompletableFuture<Void> probe(SettleRequest request) {
-        Throwable last = failing.get(new LinkOf(request));
+        Failure last = failing.get(new LinkOf(request));
         return last == null
                 ? CompletableFuture.completedFuture(null)
                 : settle(request)
                         .copy()
                         .orTimeout(PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                        .exceptionallyCompose(failure ->
-                                CompletableFuture.failedFuture(failure instanceof TimeoutException ? last : failure));
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                failure instanceof TimeoutException ? last.cause() : failure));
     }
 
     /** False if a new store is down. */
@@ -119,11 +137,12 @@ final class Settlements {
     }
 
     private CompletableFuture<Void> settle(SettleRequest request) {
+        Epoch askedAt = epochOf(request.dataset());
         return settle(request, new Backoff(BACKLOG_WAIT)).whenComplete((_, failure) -> {
             if (request.concernsWrites()) {
                 var _ = failure == null
                         ? failing.remove(new LinkOf(request))
-                        : failing.put(new LinkOf(request), causeOf(failure));
+                        : failing.put(new LinkOf(request), new Failure(causeOf(failure), askedAt));
             }
         });
     }

@@ -28,6 +28,7 @@ final class FakeCluster implements PortFleet {
     final Deque<Call> calls = new ArrayDeque<>();
     List<List<Route>> links = List.of(servedBy(OLD), servedBy(OLD));
     boolean abandoned;
+    Epoch epoch = new Epoch(5);
 
     record Call(Object request, CompletableFuture<DataReply> reply) {}
 
@@ -52,7 +53,7 @@ final class FakeCluster implements PortFleet {
     @Override
     public RoutingTable routes() {
         DatasetRoutes orders = new DatasetRoutes(
-                new Epoch(5),
+                epoch,
                 slicing(1).towards(slicing(2)),
                 List.of(
                         new DatasetRoutes.LayoutName(OLD, "original", "main"),

@@ -134,6 +134,18 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aFailureRefusesNoWriteOfALaterEpoch() {
+        Entry entry = enter("orders.0of2", true, true);
+        List<String> notes = List.of(note("orders"));
+        var _ = entry.settle(notes);
+        cluster.fail(503, "mirror_unavailable");
+
+        cluster.epoch = new Epoch(6);
+
+        assertThat(entry.mayCommit(notes)).isCompleted();
+    }
+
+    @Test
     void aPassServesUntilTheNewStoreHasAnother() {
         cluster.links = List.of(servedBy(NEW), servedBy(NEW));
         assertThat(enter("orders.0of2", false, true)).isNull();

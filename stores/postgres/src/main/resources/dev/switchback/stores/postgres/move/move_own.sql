@@ -90,7 +90,8 @@ BEGIN
       NOT EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
       AND NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches}) END
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
-  WHERE ${code}.is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
+  -- Only set_versions tells an index of a counter that is used again.
+  WHERE ${code}.is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter) AND v.counter <> excluded.counter;
   IF NOT FOUND THEN
     RETURN false;
   END IF;
