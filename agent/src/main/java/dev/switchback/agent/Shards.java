@@ -5,6 +5,7 @@ import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.Ends;
 import dev.switchback.agent.move.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
+import dev.switchback.agent.move.Lookout;
 import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.WriteLatency;
@@ -112,7 +113,7 @@ final class Shards implements AutoCloseable {
     private volatile boolean mayConnect;
 
     /** A dataset's orders, with objects that fit them. */
-    private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened) {}
+    private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts) {}
 
     Shards(
             String agent,
@@ -256,12 +257,9 @@ final class Shards implements AutoCloseable {
             Shape shape = Shape.of(dataset);
             next.put(
                     dataset.name(),
-                    new Held(
-                            dataset,
-                            shape,
-                            earlier != null && earlier.shape().equals(shape)
-                                    ? earlier.opened()
-                                    : new ConcurrentHashMap<>()));
+                    earlier != null && earlier.shape().equals(shape)
+                            ? new Held(dataset, shape, earlier.opened(), earlier.lookouts())
+                            : new Held(dataset, shape, new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
         }
         mayConnect = next.values().stream()
                 .flatMap(held -> Stream.concat(
@@ -382,6 +380,7 @@ final class Shards implements AutoCloseable {
                                 ends,
                                 link -> driver.openSide(dataset, link, true).fences(),
                                 link -> driver.openSide(dataset, link, false),
+ held.lookouts().computeIfAbsent(dataset.slicing().link(index).from(), _ -> new Lookout(System::nanoTime)),
                                 () -> indexes.requireFollowed(dataset.name())),
                         new LinkTraffic(ends, dataset, shared),
                         shared);

@@ -5,25 +5,30 @@ import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Standing;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare. */
 final class LinkMarks {
     private static final Duration BETWEEN = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_AT_REST = Duration.ofSeconds(15);
     private static final Duration DRAIN_PATIENCE = Duration.ofMillis(500);
     private static final long LEAST_KEPT = 100_000;
 
     private final Ends ends;
     private List<Long> marked = List.of();
     private long dueNanos = System.nanoTime();
+    private @Nullable Epoch restingAt;
 
     LinkMarks(Ends ends) {
         this.ends = ends;
     }
 
-    void markIfDue() {
-        if (System.nanoTime() - dueNanos >= 0) {
+    /** A link is {@code quiet} while neither store takes writes. One mark then does for long, unless its epoch moves on. */
+    void markIfDue(boolean quiet, Epoch epoch) {
+        restingAt = quiet && epoch.equals(restingAt) ? epoch : null;
+        if (System.nanoTime() - dueNanos >= (restingAt == null ? 0 : BETWEEN_AT_REST.toNanos())) {
             dueNanos = System.nanoTime() + BETWEEN.toNanos();
-            mark();
+            restingAt = mark() && quiet ? epoch : null;
         }
     }
 

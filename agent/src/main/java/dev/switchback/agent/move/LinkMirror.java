@@ -61,6 +61,9 @@ final class LinkMirror implements Mirror {
                 || !new LinkMarks(ends).mark()) {
             throw StoreException.notReady("the mirror is not attached");
         }
+        if (!ranges.unfinished(Ranges.Pass.COPY).isEmpty()) {
+            return;
+        }
         Ranges.Survey survey = ends.old().side().copies().survey();
         // An unsettled delete can hide the last key, and a restore would bring that record back outside every range.
         ends.settle();

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** A link of a move, which looks to its worker like one shard that holds both layouts. */
 public final class LinkWork implements ShardOrLink {
 
-    /** How long a direct SQL write may wait for the courier. */
-    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
-
     private final String name;
     private final Ends ends;
     private final Runnable requireIndexesFollowed;
@@ -54,6 +51,8 @@ public final class LinkWork implements ShardOrLink {
     private final CatchUp catchUp;
     private final OldServerReturn oldReturn;
     private final LinkVitals vitals;
+    private final Lookout.Post post;
+    private volatile Duration tendInterval = Lookout.BETWEEN_GLANCES;
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
     private final boolean detached;
@@ -65,7 +64,7 @@ public final class LinkWork implements ShardOrLink {
             DatasetOrders orders,
             Ends ends,
             IntFunction<Fences> oldFencesOfLink,
-            IntFunction<Side> newSideOfLink,
+            IntFunction<Side> newSideOfLink, Lookout lookout,
             Runnable requireIndexesFollowed) {
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;
@@ -81,6 +80,9 @@ public final class LinkWork implements ShardOrLink {
         this.catchUp = new CatchUp(ends);
         this.oldReturn = new OldServerReturn(ends);
         this.vitals = new LinkVitals(ends);
+        this.post = lookout.post(ends.link(), ends.old().side().outbox()::linksWithEntries, () -> {
+            var _ = ends.courier().tend(AgentReport.INTERVAL);
+        });
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -309,6 +311,7 @@ public final class LinkWork implements ShardOrLink {
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
         ShardFacts facts = latest.map(Look::facts).orElse(null);
+        tendInterval = Lookout.BETWEEN_GLANCES;
         if (detached || facts == null || !isAllAtOld(facts)) {
             // Prepared transactions hold the new store's fence, so a readmit, a catch-up and a removal wait for this
             // too.
@@ -329,7 +332,8 @@ public final class LinkWork implements ShardOrLink {
                 || Objects.requireNonNull(facts.move()).alone()) {
             return;
         }
-        if (facts.routes().stream().anyMatch(this::leadsToOld)) {
+        boolean servedByOld = facts.routes().stream().anyMatch(this::leadsToOld);
+        if (servedByOld && (orders.shards().get(ends.link()).suspension() || post.isDue())) {
             try {
                 ends.courier().tend(AgentReport.INTERVAL).get();
             } catch (ExecutionException late) {
@@ -340,11 +344,12 @@ public final class LinkWork implements ShardOrLink {
         if (facts.move().suspended()) {
             return;
         }
-        marks.markIfDue();
+        marks.markIfDue(isAllAtOld(facts) && post.isQuiet(), facts.epoch());
         refreshes.repeatIfDue();
         misfits.tend(orders, latest);
-        if (maySweep(orders, latest.orElseThrow())) {
-            sweep.turn();
+        boolean sweeping = maySweep(orders, latest.orElseThrow()) && sweep.turn();
+        if (!sweeping) {
+            tendInterval = servedByOld ? post.untilNextTurn() : Lookout.NAP;
         }
     }
 
@@ -438,7 +443,7 @@ public final class LinkWork implements ShardOrLink {
 
     @Override
     public Duration tendInterval() {
-        return TEND_INTERVAL;
+        return tendInterval;
     }
 
     @Override

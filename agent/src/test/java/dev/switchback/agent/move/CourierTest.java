@@ -261,6 +261,11 @@ class CourierTest {
         }
 
         @Override
+        public List<Integer> linksWithEntries() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public boolean holdsTransactions() {
             return (Boolean) call("glance");
         }

@@ -13,6 +13,7 @@ enum Step {
     AMEND_COMMAND(Machines.CONTROLLER, "\"verb\":\"amend\""),
     RAISE_FENCES(Machines.POSTGRES, ".raise_fences(ARRAY"),
     ATTACH(Machines.POSTGRES, ".attach($"),
+    STORE_CHUNK(Machines.POSTGRES, ".copy_in($"),
     CLOSE_AUTHORITY(Machines.POSTGRES, ".close($"),
     OPEN_AUTHORITY(Machines.POSTGRES, ".open($"),
     BEGIN_READMIT(Machines.POSTGRES, ".begin_readmit($"),

@@ -86,6 +86,15 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     }
 
     @Override
+    public List<Integer> linksWithEntries() {
+        return side.move().links.entrySet().stream()
+                .filter(link -> !link.getValue().outbox.isEmpty())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    @Override
     public boolean holdsTransactions() {
         return side.disk().move == null || side.link().outbox.stream().anyMatch(entry -> entry.transaction() != 0);
     }

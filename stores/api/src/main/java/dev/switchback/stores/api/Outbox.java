@@ -75,6 +75,9 @@ public interface Outbox {
     /** Whether SQL or a batch may have left an entry. It costs far less than a take. */
     boolean holdsTransactions();
 
+    /** Those of the server's links, not only this one, that may have an entry of any kind. */
+    List<Integer> linksWithEntries();
+
     /** Keeps only each record's last entry, so that an outage costs one entry for each record, not each write. */
     void thin();
 

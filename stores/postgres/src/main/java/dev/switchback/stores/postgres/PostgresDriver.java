@@ -422,7 +422,7 @@ public final class PostgresDriver implements StoreDriver {
 
     private Watch watchSide(PostgresSide side, StoreSpec store) {
         return PostgresWatch.ofLink(
-                side.datasetShard(), pulse(store, side.datasetShard().index()), side.link());
+                side.datasetShard(), pulse(store, side.datasetShard().index()));
     }
 
     private ChangePoller pulse(StoreSpec store, int shard) {

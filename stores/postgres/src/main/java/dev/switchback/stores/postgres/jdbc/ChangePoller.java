@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +132,9 @@ public final class ChangePoller {
                                     (clockNanos.getAsLong() - began) * RESTS_FOR_A_READING));
         }
         if (++beats % BEATS_BETWEEN_GLANCES == 0 || anew || !beat.snapshot().equals(last.snapshot())) {
-            all.forEach(each -> each.takeGlance(session));
+            // The links of one move ask the same.
+            Map<String, List<String>> answers = new HashMap<>();
+            all.forEach(each -> each.takeGlance(glance -> answers.computeIfAbsent(glance, session::textsWithoutWaiting)));
         }
         last = beat;
     }
@@ -212,13 +215,13 @@ public final class ChangePoller {
         }
 
         /** A step may have locked or dropped the tables, and the others must not wait for that. */
-        private void takeGlance(Session session) {
+        private void takeGlance(Function<String, List<String>> ask) {
             if (glance == null) {
                 return;
             }
             List<String> before = glanced;
             try {
-                glanced = session.textsWithoutWaiting(glance);
+                glanced = ask.apply(glance);
             } catch (StoreException e) {
                 if (e.kind() == StoreException.Kind.LOST || e.kind() == StoreException.Kind.UNREACHABLE) {
                     throw e;

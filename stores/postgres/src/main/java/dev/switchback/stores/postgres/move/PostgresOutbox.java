@@ -213,6 +213,11 @@ public final class PostgresOutbox implements Outbox {
         return ask(holdsTransactions, true, link);
     }
 
+    @Override
+    public List<Integer> linksWithEntries() {
+        return call(template.fill("SELECT ${code}.links_with_entries()"), row -> row.getInt(1));
+    }
+
     /** An earlier release's functions lack these short cuts. The long way tells what else may be wrong. */
     private boolean ask(String sql, boolean forTheLongWay, @Nullable Object... values) {
         try {

@@ -40,11 +40,11 @@ public final class PostgresWatch implements Watch {
                                 .render("jdbc/pulse#glance_at_mirror"));
     }
 
-    public static Watch ofLink(DatasetShard datasetShard, ChangePoller pulse, int link) {
+    public static Watch ofLink(DatasetShard datasetShard, ChangePoller pulse) {
         return new PostgresWatch(
                 datasetShard,
                 pulse,
-                datasetShard.names().template().with("link", link).render("jdbc/pulse#glance_at_link"));
+                datasetShard.names().template().render("jdbc/pulse#glance_at_links"));
     }
 
     @Override

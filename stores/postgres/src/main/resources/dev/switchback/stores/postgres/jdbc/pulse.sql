@@ -81,10 +81,12 @@ SELECT concat_ws(' ', (SELECT xmin FROM ${state}.state), (SELECT xmin FROM ${sta
                  EXISTS (SELECT FROM ${state}.misfits), EXISTS (SELECT FROM ${state}.differences),
                  (extract(epoch FROM clock_timestamp()) * 1000)::bigint - (SELECT last_value FROM ${state}.old_layout_written_at) < ${quietMillis})
 
--- name: glance_at_link
--- The same at one end of a link. Only a look forgets the writers.
-SELECT concat_ws(' ', readmit, reconciling, round, verified_round, verdict_fingerprint, (SELECT built FROM ${move}.move),
-                 ARRAY(SELECT concat(epoch, authority, alone, declined, boot) FROM ${move}.fences WHERE link = l.link ORDER BY bucket),
-                 EXISTS (SELECT FROM ${move}.misfits WHERE link = l.link), EXISTS (SELECT FROM ${move}.differences WHERE link = l.link),
+-- name: glance_at_links
+-- The same at one end of a move, for all of its links there. Only a look forgets the writers.
+SELECT concat_ws(' ', (SELECT built FROM ${move}.move),
+                 ARRAY(SELECT concat_ws(' ', readmit, reconciling, round, verified_round, verdict_fingerprint,
+                                        EXISTS (SELECT FROM ${move}.misfits WHERE link = l.link),
+                                        EXISTS (SELECT FROM ${move}.differences WHERE link = l.link))
+                       FROM ${move}.links l ORDER BY link),
+                 (SELECT sum(hashtextextended(concat(epoch, authority, alone, declined, boot), slice)) FROM ${move}.fences),
                  ARRAY(SELECT DISTINCT who FROM ${move}.writers WHERE at >= now() - interval '5 seconds' ORDER BY 1 LIMIT 10))
-FROM ${move}.links l WHERE link = ${link}

@@ -188,6 +188,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
         return unread + "\n" + plain.functions() + "\n" + template.render("move/move_ranges#functions") + "\n"
                 + template.render("move/move_tombstones#functions")
                 + "\n" + template.render("move/move_journal#functions")
+                + "\n" + template.render("move/move_lookout#functions")
                 + "\n" + template.render("move/move_last_writes#functions") + "\n"
                 + template.render("codegen/capture/unfenced#table")
                 + "\n"
