@@ -26,7 +26,7 @@ The first two tries did not show it. Counter 8 never comes again, since the firs
 
 ## At any later version
 At a later version `amend` fills only a column that is null or at its default. But a version does not tell whether the record was updated, or deleted and made again, and the new one got `red`.
-A write that deletes a record now drops its kept values (`forget_added`). A lone routed update pays nothing for that, and any other write one look at an empty table.
+A write that deletes a record now drops its kept values (`forget_added`). A lone routed update of one table pays nothing for that, and any other write one look at an empty table.
 Doing it as the courier clears the entry would have missed a record that is made again at once. All three cases of `norOneThatWasDeletedMeanwhileAndHasNoneOfItsOwn` failed before.
 
-A further table's row that is deleted and made again, within a record that stays, still gets its earlier value.
+The first form of that asked only whether the record was still there. It now asks for each row, by its key (`norARowThatWasMadeAgainWithinItsRecord`, which failed before).

@@ -118,6 +118,19 @@ class AddedValuesTest {
         }
     }
 
+    @Test
+    void norARowThatWasMadeAgainWithinItsRecord() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE parts ADD colour text");
+            Rig.served(rig.wrapped("UPDATE parts SET colour = 'red'"));
+            Rig.served(rig.rollBack().wrapped("DELETE FROM parts WHERE n = 1; INSERT INTO parts VALUES (1, 1)"));
+            rig.old.alter("ALTER TABLE parts ADD colour text");
+
+            assertThat(rig.amend().old.texts(ROWS)).contains("(1,1,)", "(1,2,red)");
+            assertThat(rig.next.getFirst().texts(ROWS)).contains("(1,1,)", "(1,2,red)");
+        }
+    }
+
     private static void patchUpTo(MoveRig rig, String key, long counter) {
         long reached;
         do {

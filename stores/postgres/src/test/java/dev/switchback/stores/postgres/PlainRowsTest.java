@@ -160,6 +160,20 @@ class PlainRowsTest {
         }
     }
 
+    @Test
+    void oneQuestionNamesTheLinksThatHaveEntries() throws SQLException {
+        try (MoveRig rig = new MoveRig("CREATE TABLE things (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"things\": [\"id\"]}"))) {
+            rig.start(Json.MAPPER.createObjectNode(), 3, new Placement("id", Placement.Rule.MODULO, List.of())).stopAgent();
+            assertThat(rig.side(true).outbox().linksWithEntries()).isEmpty();
+
+            rig.old.write("INSERT INTO things VALUES (2)");
+            assertThat(rig.side(true).outbox().linksWithEntries()).containsExactly(2);
+
+            rig.old.write("INSERT INTO things SELECT generate_series(5, 4000, 3); INSERT INTO things VALUES (1)");
+            assertThat(rig.side(true).outbox().linksWithEntries()).contains(1, 2);
+        }
+    }
+
     private static MoveRig rig(String schema, boolean asGroup) throws SQLException {
         return asGroup
                 ? MoveRig.ofGroup(schema, "things", "parts")

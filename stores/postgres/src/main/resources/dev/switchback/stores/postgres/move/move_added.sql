@@ -190,14 +190,19 @@ BEGIN
   RETURN _undoing;
 END $switchback$;
 
+-- Nothing tells which of several equal rows had a value, so their table counts as missing, and the value is only saved.
+CREATE FUNCTION ${code}.table_of(_row jsonb) RETURNS regclass LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT to_regclass(relation) FROM ${code}.record_keys
+          WHERE relation = _row ->> 'relation' AND relation <> ALL (${sharingKeys}));
+END $switchback$;
+
 -- Gives one row its values, if its table has all of those columns, and says whether it has. It is part of a landing, so
 -- neither our triggers nor those that both stores have fire. Unless _overwrites, a column gets a value only if it has
 -- none of its own.
 CREATE FUNCTION ${code}.put_added(_row jsonb, _overwrites boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _table regclass := (SELECT to_regclass(relation) FROM ${code}.record_keys WHERE relation = _row ->> 'relation'
-                        -- Nothing tells which of several equal rows had a value, so those are only saved.
-                        AND relation <> ALL (${sharingKeys}));
+  _table regclass := ${code}.table_of(_row);
   _known boolean;
   _assignments text;
   _same_row text;
@@ -265,13 +270,33 @@ BEGIN
   END LOOP;
 END $switchback$;
 
--- Follows a write in this store. A record that it has deleted must leave no values to the next one with its key.
+-- Whether this store has that row's table, and has not the row. Equal rows are known only by their values, which may change.
+CREATE FUNCTION ${code}.lacks_row(_row jsonb) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _lacks boolean;
+BEGIN
+  EXECUTE (
+    SELECT CASE WHEN bool_and(attname IS NOT NULL) THEN format(
+      'SELECT NOT EXISTS (SELECT FROM %s t WHERE %s)', _row ->> 'relation',
+      string_agg(format('t.%I = %L::%s', key, value, format_type(atttypid, atttypmod)), ' AND ')) ELSE 'SELECT false' END
+    FROM jsonb_each_text(_row -> 'identity') LEFT JOIN pg_attribute ON attname = key AND attrelid = ${code}.table_of(_row))
+  INTO _lacks;
+  RETURN _lacks;
+EXCEPTION WHEN ${dataErrors} THEN
+  RETURN false;
+END $switchback$;
+
+-- Follows a write in this store. A record or a row that it has deleted must leave no values to the next one with its key.
 CREATE FUNCTION ${code}.forget_added(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF EXISTS (SELECT FROM ${move}.added) THEN
-    DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(
-      SELECT (SELECT t.ctid FROM ${move}.added t WHERE ${versionMatches})
-      FROM unnest(_keys) k WHERE NOT ${code}.has_record(ROW(${keyOfK}))));
+    WITH kept AS MATERIALIZED (
+      SELECT a.place, a.rows, (SELECT jsonb_agg(r) FROM jsonb_array_elements(a.rows) r
+                               WHERE ${code}.has_record(ROW(${keyOfK})) AND NOT ${code}.lacks_row(r)) AS staying
+      FROM unnest(_keys) k, LATERAL (SELECT ctid AS place, rows FROM ${move}.added t WHERE ${versionMatches} OFFSET 0) a),
+    thinned AS (
+      UPDATE ${move}.added t SET rows = staying FROM kept WHERE t.ctid = place AND staying <> kept.rows)
+    DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(SELECT place FROM kept WHERE staying IS NULL));
   END IF;
 END $switchback$;
 

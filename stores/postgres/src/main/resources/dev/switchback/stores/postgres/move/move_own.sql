@@ -151,7 +151,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
         ${pinAgain}
       END IF;
-      _ignored := CASE WHEN _answer.outcome = 'DELETED' THEN ${code}.forget_added(ARRAY[k]) END;
+      _ignored := CASE WHEN _answer.outcome = 'DELETED' OR NOT ${rowsAreRecords} THEN ${code}.forget_added(ARRAY[k]) END;
       IF ${isOld} THEN
         IF current_setting('switchback.captured', true) = 'on' THEN
           _ignored := ${code}.keep_to_link(_link);
