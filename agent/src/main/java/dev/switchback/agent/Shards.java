@@ -113,7 +113,8 @@ final class Shards implements AutoCloseable {
     private volatile boolean mayConnect;
 
     /** A dataset's orders, with objects that fit them. */
-    private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts) {}
+    private record Held(
+            DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts) {}
 
     Shards(
             String agent,
@@ -380,7 +381,10 @@ final class Shards implements AutoCloseable {
                                 ends,
                                 link -> driver.openSide(dataset, link, true).fences(),
                                 link -> driver.openSide(dataset, link, false),
- held.lookouts().computeIfAbsent(dataset.slicing().link(index).from(), _ -> new Lookout(System::nanoTime)),
+                                held.lookouts()
+                                        .computeIfAbsent(
+                                                dataset.slicing().link(index).from(),
+                                                _ -> new Lookout(System::nanoTime)),
                                 () -> indexes.requireFollowed(dataset.name())),
                         new LinkTraffic(ends, dataset, shared),
                         shared);

@@ -79,8 +79,16 @@ final class Network {
     /** Their SQL does not wait for the disk, so a crash may take them back. */
     private static final Set<String> UNSYNCED = Set.of("clear", "clearOwn", "copyIn", "noteVerified");
 
-    private static final Set<String> POLLS =
-            Set.of("look", "lookAtSeals", "holdsTransactions", "linksWithEntries", "read", "probe", "mirrorEpochs", "unfinished", "build");
+    private static final Set<String> POLLS = Set.of(
+            "look",
+            "lookAtSeals",
+            "holdsTransactions",
+            "linksWithEntries",
+            "read",
+            "probe",
+            "mirrorEpochs",
+            "unfinished",
+            "build");
 
     /** The place of each chunk's size among the arguments. The dataset is tiny, so its chunks must be too. */
     private static final Map<String, Integer> SIZES = Map.of("copy", 0, "verify", 0, "copyOut", 1, "digest", 2);

@@ -53,6 +53,11 @@ final class Companions {
         return turns.due(own.unfinished(pass));
     }
 
+    boolean haveAllThatIsLeft() {
+        List<Range> left = others.isEmpty() ? List.of() : own.unfinished(pass);
+        return !left.isEmpty() && turns.due(left).isEmpty();
+    }
+
     /** Empty if another worker has taken the range on since it was read. */
     Optional<List<Companion>> in(Range range) {
         Party party = parties.get(range.id());

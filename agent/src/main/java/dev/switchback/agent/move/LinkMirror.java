@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a link's new store from empty to verified. */
 final class LinkMirror implements Mirror {
 
-    private static final Duration BUILD_POLL = Duration.ofMillis(20);
+    private static final Duration FIRST_POLL = Duration.ofMillis(20);
+    private static final int POLLS = 10;
 
     private final Ends ends;
     private final Contents old;
@@ -62,6 +64,7 @@ final class LinkMirror implements Mirror {
             throw StoreException.notReady("the mirror is not attached");
         }
         if (!ranges.unfinished(Ranges.Pass.COPY).isEmpty()) {
+            awaitOthers(() -> isInOthersHands(Ranges.Pass.COPY));
             return;
         }
         Ranges.Survey survey = ends.old().side().copies().survey();
@@ -95,8 +98,17 @@ final class LinkMirror implements Mirror {
 
     @Override
     public void build() {
-        if (!ends.next().side().build()) {
-            LockSupport.parkNanos(BUILD_POLL.toNanos());
+        awaitOthers(() -> !ends.next().side().build());
+    }
+
+    private boolean isInOthersHands(Ranges.Pass pass) {
+        return goesPlain && plain.isInOthersHands(pass);
+    }
+
+    /** For about a second. The worker follows each call with a look, which costs far more than these questions. */
+    private static void awaitOthers(BooleanSupplier areAtWork) {
+        for (int poll = 1; poll <= POLLS && areAtWork.getAsBoolean(); poll++) {
+            LockSupport.parkNanos(FIRST_POLL.toNanos() * poll);
         }
     }
 
@@ -135,6 +147,7 @@ final class LinkMirror implements Mirror {
 
     @Override
     public void finishRound() {
+        awaitOthers(() -> isInOthersHands(Ranges.Pass.VERIFY));
         ranges.finishRound();
     }
 

@@ -64,7 +64,8 @@ public final class LinkWork implements ShardOrLink {
             DatasetOrders orders,
             Ends ends,
             IntFunction<Fences> oldFencesOfLink,
-            IntFunction<Side> newSideOfLink, Lookout lookout,
+            IntFunction<Side> newSideOfLink,
+            Lookout lookout,
             Runnable requireIndexesFollowed) {
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;

@@ -49,7 +49,15 @@ final class PlainChunks {
     }
 
     List<Range> due(Ranges.Pass pass) {
-        return (pass == Ranges.Pass.COPY ? copying : verifying).due();
+        return companionsIn(pass).due();
+    }
+
+    boolean isInOthersHands(Ranges.Pass pass) {
+        return companionsIn(pass).haveAllThatIsLeft();
+    }
+
+    private Companions companionsIn(Ranges.Pass pass) {
+        return pass == Ranges.Pass.COPY ? copying : verifying;
     }
 
     /** Counts its companions' records too, since the throttle must. */

@@ -162,8 +162,10 @@ class PlainRowsTest {
 
     @Test
     void oneQuestionNamesTheLinksThatHaveEntries() throws SQLException {
-        try (MoveRig rig = new MoveRig("CREATE TABLE things (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"things\": [\"id\"]}"))) {
-            rig.start(Json.MAPPER.createObjectNode(), 3, new Placement("id", Placement.Rule.MODULO, List.of())).stopAgent();
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE things (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"things\": [\"id\"]}"))) {
+            rig.start(Json.MAPPER.createObjectNode(), 3, new Placement("id", Placement.Rule.MODULO, List.of()))
+                    .stopAgent();
             assertThat(rig.side(true).outbox().linksWithEntries()).isEmpty();
 
             rig.old.write("INSERT INTO things VALUES (2)");

@@ -134,7 +134,8 @@ public final class ChangePoller {
         if (++beats % BEATS_BETWEEN_GLANCES == 0 || anew || !beat.snapshot().equals(last.snapshot())) {
             // The links of one move ask the same.
             Map<String, List<String>> answers = new HashMap<>();
-            all.forEach(each -> each.takeGlance(glance -> answers.computeIfAbsent(glance, session::textsWithoutWaiting)));
+            all.forEach(
+                    each -> each.takeGlance(glance -> answers.computeIfAbsent(glance, session::textsWithoutWaiting)));
         }
         last = beat;
     }

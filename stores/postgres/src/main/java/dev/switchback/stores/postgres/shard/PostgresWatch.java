@@ -42,9 +42,7 @@ public final class PostgresWatch implements Watch {
 
     public static Watch ofLink(DatasetShard datasetShard, ChangePoller pulse) {
         return new PostgresWatch(
-                datasetShard,
-                pulse,
-                datasetShard.names().template().render("jdbc/pulse#glance_at_links"));
+                datasetShard, pulse, datasetShard.names().template().render("jdbc/pulse#glance_at_links"));
     }
 
     @Override
