@@ -290,6 +290,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A trigger that came during a split was not asked about](trigger-added-outside-the-dataset.md) | fixed |
 |  | [Only `plan` asked whether a trigger reads its depth](trigger-depth-asked-only-by-plan.md) | fixed |
 |  | [An amendment dropped a deposit](amendment-dropped-a-deposit.md) | fixed |
+|  | [A new store that had every write was taken for empty](filled-store-taken-for-empty.md) | fixed |
 |  | [A deleted record's value overwrote that of the record which took its key](kept-value-reached-a-later-record.md) | fixed |
 |  | [The checker took a counter that began again for a new tag](checker-took-a-new-counter-for-a-tag.md) | fixed |
 |  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | fixed |

@@ -126,7 +126,7 @@ final class ModelLink {
                                     List.of(),
                                     cutoverBlockers,
                                     endingKeys),
-                    new MoveFacts(alone, false, writers, suspended, blank, oldRestarted ? epoch : null));
+                    new MoveFacts(alone, false, writers, suspended, blank, oldRestarted ? epoch : null, false));
         }
         Blocker waiting = reaches(migration)
                 ? null

@@ -61,6 +61,20 @@ class FoundSchedulesTest {
     }
 
     @Test
+    void aNewStoreThatWasNeverReportedOpenStillReadmitsTheOldOne() {
+        play(WhenDown.SUSPEND, () -> {
+            world.network.trap("attach", (_, _) -> next.restart());
+            world.network.before("resume", () -> run.scheduler.sleep(Duration.ofSeconds(1)));
+            world.network.trap("resume", (_, _) -> world.network.trap("endReadmit", (_, _) -> old.restart()));
+
+            operator.followAdvice();
+
+            awaitVerdict();
+            assertThat(run.reached).contains("log suspend", "log readmit");
+        });
+    }
+
+    @Test
     void aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy() {
         play(() -> {
             world.network.trap("divide", (_, _) -> restore = next.backup());
@@ -337,9 +351,13 @@ class FoundSchedulesTest {
 
     /** On an adopted dataset, whose first advice is to start a move from one shard to another. */
     private void play(Scheduler.Task scenario) {
+        play(WhenDown.WAIT, scenario);
+    }
+
+    private void play(WhenDown whenDown, Scheduler.Task scenario) {
         run.scheduler
                 .run(() -> {
-                    world = new World(run, new World.Shape(1, 1, 1, 0, null, WhenDown.WAIT), new MemoryStores());
+                    world = new World(run, new World.Shape(1, 1, 1, 0, null, whenDown), new MemoryStores());
                     old = world.store(true).getFirst().server;
                     next = world.store(false).getFirst().server;
                     operator = new Operator(world);

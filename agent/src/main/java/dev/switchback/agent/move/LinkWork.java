@@ -224,7 +224,8 @@ public final class LinkWork implements ShardOrLink {
                         old.writers(),
                         ofOld.suspended(),
                         ofNew.readmit().equals(Epoch.NONE),
-                        ofOld.valid() ? null : ofOld.highestEpoch()));
+                        ofOld.valid() ? null : ofOld.highestEpoch(),
+                        ofNew.readmit().isAfter(Epoch.NONE) && !ofNew.reconciling()));
         return Optional.of(new Look(
                 old.number(),
                 facts,

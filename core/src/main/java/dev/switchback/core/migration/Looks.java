@@ -70,10 +70,12 @@ final class Looks {
         }
         boolean ordered = !ShardFacts.newBootOf(readmit.boot()).isEmpty()
                 && (readmit.epoch().isAfter(link.servers().trustedAt()) || Links.isSuspended(link));
-        boolean filled = facts.mirror().copied() || (isOpenAt(link.intent(), facts) && !now.suspended());
+        boolean filled = now.newIsReconciled()
+                || facts.mirror().copied()
+                || (isOpenAt(link.intent(), facts) && !now.suspended());
         return ordered && !filled
                 ? facts.with(new MoveFacts(
-                        now.alone(), now.leftovers(), now.writers(), now.suspended(), true, now.oldDiskAt()))
+                        now.alone(), now.leftovers(), now.writers(), now.suspended(), true, now.oldDiskAt(), false))
                 : facts;
     }
 

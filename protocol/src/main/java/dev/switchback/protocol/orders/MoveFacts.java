@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param newIsBlank its new store has been through no readmit since it was built, so it has been sent nothing. The
  *     controllers keep this set until the first has ended.
  * @param oldDiskAt the highest epoch on the old server's disk, while that server has restarted and no readmit has begun there
+ * @param newIsReconciled its new store has ended a readmit, and begun none since
  */
 public record MoveFacts(
         boolean alone,
@@ -23,9 +24,10 @@ public record MoveFacts(
         List<String> writers,
         boolean suspended,
         boolean newIsBlank,
-        @Nullable Epoch oldDiskAt) {
+        @Nullable Epoch oldDiskAt,
+        boolean newIsReconciled) {
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
-        this(alone, leftovers, writers, suspended, false, null);
+        this(alone, leftovers, writers, suspended, false, null, false);
     }
 
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers) {
