@@ -16,3 +16,5 @@ catch-up, so twice its speed is about the limit itself: the goals of twice the p
 throttled, and neither held 20 ms.
 
 **The rows** are six plain columns, not the example's `jsonb`. Parsing JSON would slow the peer and the limit, and so flatter us.
+
+**A second peer.** Debian's `pgcopydb` 0.10 runs `copy data`, with a part of the table for each core. It carries no later write and compares nothing, so it is reported beside the peer and not raced.

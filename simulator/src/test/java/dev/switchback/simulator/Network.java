@@ -15,6 +15,7 @@ import dev.switchback.simulator.stores.Stores;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Method;
@@ -302,6 +303,7 @@ final class Network {
                 + switch (result) {
                     case StoreException e -> " fails: " + e.code();
                     case Boolean done when !done -> " comes too late";
+                    case PlainRows.Outcome.MOVED_ON -> " comes too late";
                     case Verdict.Yes _ -> ": yes";
                     case Verdict.No no -> ": " + no.cause();
                     case Verdict.NotLanded _ -> ": not landed";
