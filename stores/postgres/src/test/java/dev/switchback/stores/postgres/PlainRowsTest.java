@@ -143,6 +143,7 @@ class PlainRowsTest {
                     rig.start(Json.MAPPER.createObjectNode(), 3, new Placement("id", Placement.Rule.HASH, List.of())),
                     1);
             rig.old.write("INSERT INTO things SELECT generate_series(1, 99, 2)");
+            rig.awaitEntries(0);
             Range range = first(divided(rig, 3), 0);
 
             List<Share> shares = rows(rig, 0, true).copyOut(range, 10_000, links);
