@@ -15,7 +15,7 @@ And its `SELECT` waits for a round as its commit does, so 32 clients get 32 tran
 
 | Found | Change | By itself |
 |---|---|---|
-| The local fleet tells a router that it has 2 processors, and the port took half of that: one thread. With no move at all, TPC-B ran at 2,892. | Eight threads, which start on need | See the last table |
+| The local fleet tells a router that it has 2 processors, and the port took half of that: one thread. With no move at all, TPC-B ran at 2,892. | Eight threads, which start on need | From 19% of direct on the quiet machine to 38% on the busy one, which do not compare well |
 | A group put each statement together and planned it at each use. Of one transaction after cutover, reading rows took 7.4 ms, storing them 2.1, and the triggers 1.8. | Each table's statements are branches of one function. Tables whose keys have the same shape share a trigger function. | 1.4, 0.6 and 0.5 ms |
 | Each step of a landing looked in the catalog for keys from other tables | Once for a landing, and again only if there are any | 5 calls became 1; they had taken 0.4 ms |
 | A statement's step was inserted, read and updated | One insert | 0.78 to 0.35 ms |
@@ -51,6 +51,10 @@ With the new store 30 ms away and 100 writes a second, the median write waited f
 The nulls were a surprise. The driver has the server describe a statement that has a parameter of no type. It then knows that the result has no bound, and syncs before that statement ever
 after, for fear of a deadlock. That is from memory of its source; we saw only the gain. More lanes for every store were not built: near one they would open cold sessions after each stall,
 and make groups smaller. So both changes wait until 16 of the shortest calls in a row have taken 10 ms.
+
+## Where it stands
+The targets are missed. A last `bench cost`, at a load over 100, gave 7.9 before cutover and 9.7 after, against 7 and 8. `bench tpcb` at scale 10, at a load of up to 200, gave 6% of direct before cutover
+and 4% after, against 30%. Neither has been run on a quiet machine since these changes.
 
 ## Mistakes
 - The short landing wrote the version by itself, and so passed over the step that tells an index of a counter which is used again. `SearchMoveIT` then missed an acknowledged write. It now declines such a record.
