@@ -48,8 +48,14 @@ The first four all looked for state that outlasts the writer's code. None has to
 So the delete decides from the text and the call stack alone, and its note only has to last until the insert. A needless note has one row captured twice.
 
 A real `DELETE` now pays for a row trigger if its text has the word `merge` or `execute`, or a function in SQL runs it. That was not measured.
-A forged move is mirrored as the delete and the insert that the server made of it, and not as a change of key, since an honest `DELETE` and `INSERT` look the same and must not be refused.
-So it sets off any `ON DELETE` action of a key to the other layout. `MovedRowsTest.aWriterThatClearsOurSettingAndPutsItBackHidesNothing` failed in all four of its forms before.
+`MovedRowsTest.aWriterThatClearsOurSettingAndPutsItBackHidesNothing` failed in all four of its forms before.
+
+At first a forged move was mirrored as the delete and the insert that the server made of it, since an honest `DELETE` and `INSERT` seemed to look the same and must not be refused.
+In a split that set off an `ON DELETE CASCADE` of a key to the old table, and lost the referring row. But the two do differ: the forger has to put the entry back before its statement ends.
+So a stray that arrives counts as a change of key if the entry is there when its trigger fires (`ends_a_move`), and a statement that may update first forgets an earlier one's stray.
+`HiddenMoveTest.inASplit` failed without that. Its twin for a move passed already.
+
+By reading, a writer can still put the entry back later than that, from a trigger on its own temporary table. Its row is then captured, but as a delete and an insert.
 
 ## Test
 `WriteFormsTest` draws 25 forms of write, bare or inside a trigger, a block or another statement, on a plain, a partitioned and a twice partitioned table. It runs them with one layout and on

@@ -355,7 +355,7 @@ END $switchback$;
     END IF;
     IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND NOT ${code}.is_acting() THEN
       DECLARE
-        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
+        _rekeyed boolean := TG_LEVEL = 'ROW' AND ${code}.ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t);

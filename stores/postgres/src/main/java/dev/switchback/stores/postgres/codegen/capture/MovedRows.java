@@ -16,9 +16,10 @@ public record MovedRows(Blueprint blueprint) {
     static final List<TriggerEvent> EVENTS = List.of(TriggerEvent.DELETE, TriggerEvent.INSERT);
 
     public String functions() {
-        return blueprint.tables().stream().anyMatch(table -> table.table().partitioned())
-                ? template().render(TEMPLATES + "functions")
-                : "";
+        boolean partitioned =
+                blueprint.tables().stream().anyMatch(table -> table.table().partitioned());
+        return template().render(TEMPLATES + "ends_a_move")
+                + (partitioned ? "\n" + template().render(TEMPLATES + "functions") : "");
     }
 
     /** The statement triggers that {@link #byRow} relies on. */

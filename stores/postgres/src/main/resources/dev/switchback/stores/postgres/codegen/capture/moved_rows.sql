@@ -13,6 +13,16 @@
 -- is a stray: it is captured all the same, and so is the next row that arrives. The server runs none of the writer's
 -- expressions between the two halves of a move.
 
+-- name: ends_a_move
+-- Whether the trigger's row came from another partition. A stray did if its statement updates the table, as the entry
+-- shows that the writer had to put back.
+CREATE FUNCTION ${code}.ends_a_move(_trigger name, _table oid) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
+    AND concat(current_setting(${updating}, true))
+        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
+END $switchback$;
+
 -- name: functions
 CREATE FUNCTION ${code}.follow_update() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $switchback$
@@ -29,6 +39,8 @@ BEGIN
   GET DIAGNOSTICS _callers = PG_CONTEXT;
   _plain := strpos(_callers, chr(10)) = 0 AND current_query() COLLATE "C" !~* 'merge|execute';
   IF TG_WHEN = 'BEFORE' THEN
+    -- An earlier statement's stray was only deleted.
+    _entries := replace(_entries, format('<%s %s stray>', _table, _depth), '');
     _entries := format('<%s %s%s>%s', _table, _depth, CASE WHEN _plain THEN ' plain' END, _entries);
   ELSE
     -- A foreign key's action begins inside the server's trigger, and ends with the statement around it. If that is one

@@ -198,6 +198,6 @@ ${keyChangeCheck}
       IF EXISTS (SELECT ${identity} FROM ${oldRows} t EXCEPT SELECT ${identity} FROM ${newRows} t) THEN
         PERFORM ${code}.require_no_delete_action(${mirrored});
       END IF;
-    ELSIF TG_NAME = 'switchback_moved_insert' THEN
+    ELSIF TG_LEVEL = 'ROW' AND ${code}.ends_a_move(TG_NAME, TG_RELID) THEN
       PERFORM ${code}.require_no_delete_action(${mirrored});
     END IF;

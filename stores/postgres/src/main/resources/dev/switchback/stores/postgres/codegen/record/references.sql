@@ -97,6 +97,6 @@ END $switchback$;
     _ignored := set_config(${updated}, CASE WHEN EXISTS (
       SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t)
       THEN 'keys' WHEN ${hasList} THEN 'rows' ELSE concat(current_setting(${updated}, true)) END, true);
-  ELSIF TG_NAME = 'switchback_moved_insert' THEN
+  ELSIF TG_LEVEL = 'ROW' AND ${code}.ends_a_move(TG_NAME, TG_RELID) THEN
     _ignored := set_config(${updated}, 'keys', true);
   END IF;
