@@ -1,5 +1,5 @@
 # A large batch can be kept in part after a restore of the old store
-Status: open. Row: none, found in this round. Checks: `core-batch-kept-in-part`
+Status: open. Row: none. Checks: `core-batch-kept-in-part`
 
 ## Who found it
 The tester of the core (a model), at 8ff4ad2c.

@@ -1,5 +1,5 @@
 # An empty search cluster is not filled if the first shard has gone back to before the index
-Status: open. Row: none, found in this round. Checks: `operator-empty-cluster-and-earlier-first-shard`
+Status: open. Row: none. Checks: `operator-empty-cluster-and-earlier-first-shard`
 
 ## Who found it
 The tester of the operator's tools (a model), at 8ff4ad2c.

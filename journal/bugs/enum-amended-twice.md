@@ -1,5 +1,5 @@
 # A store that missed two amendments of an enum never caught up
-Status: fixed. Row: none, found in this round. Checks: `operator-two-amends-bar-readmit`
+Status: fixed. Row: none. Checks: `operator-two-amends-bar-readmit`
 
 ## Who found it
 An independent tester (a model) of the operator's tools.

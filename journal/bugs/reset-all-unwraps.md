@@ -1,5 +1,5 @@
 # RESET ALL removed what a move had noted of a wrapped transaction
-Status: partly fixed. Row: none, found in this round. Checks: `wrapper-reset-all-unwraps` `wrapper-reset-all-after-rollback-to`
+Status: partly fixed. Row: none. Checks: `wrapper-reset-all-unwraps` `wrapper-reset-all-after-rollback-to`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.

@@ -1,5 +1,5 @@
 # A shard that was restored after contract kept a half-copied table for good
-Status: fixed. Row: none, found in this round. Checks: `operator-restore-after-contract-half-table`
+Status: fixed. Row: none. Checks: `operator-restore-after-contract-half-table`
 
 ## Who found it
 An independent tester (a model) of the operator's tools.

@@ -1,5 +1,5 @@
 # A restored new store cannot undo a write that was in flight at its backup
-Status: open. Row: none, found in this round. Checks: `core-restored-new-store-cannot-undo`
+Status: open. Row: none. Checks: `core-restored-new-store-cannot-undo`
 
 ## Who found it
 The tester of the core (a model), at 8ff4ad2c, first in a run under load.

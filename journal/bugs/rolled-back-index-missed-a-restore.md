@@ -1,5 +1,5 @@
 # A rebuild's rollback brought back a layout that had not followed a shard's restore
-Status: fixed. Row: none, found in this round. Checks: `operator-restore-then-index-rollback`
+Status: fixed. Row: none. Checks: `operator-restore-then-index-rollback`
 
 ## Who found it
 The tester of the operator's tools (a model), at 8ff4ad2c.

@@ -2,7 +2,7 @@
 Status: partly fixed. Checks: `operator-renamed-partition-hides-records` `operator-remade-partition-revives-records` `operator-dropped-partitions-keys-bar-readmit`
 
 ## Who found it
-An independent tester (a model), of the operator's tools. The first was a regression of [this round's fix](dropped-partition-bars-readmit.md).
+An independent tester (a model), of the operator's tools. The first was a regression of [an earlier fix](dropped-partition-bars-readmit.md).
 
 ## How it showed
 A move's store came back on a disk from before an `amend`.

@@ -1,5 +1,5 @@
 # A trigger that writes another record missed it after a reshard, or failed during a canary
-Status: fixed, by [a later decision](../proof-or-declaration.md) that replaced all of this. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger` `core-canary-passes-trigger-rule` `core-canary-passes-counting-trigger`
+Status: fixed, by [a later decision](../proof-or-declaration.md) that replaced all of this. Row: none. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger` `core-canary-passes-trigger-rule` `core-canary-passes-counting-trigger`
 
 ## Who found it
 An independent tester (a model) of the core.

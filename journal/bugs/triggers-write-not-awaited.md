@@ -1,5 +1,5 @@
 # A routed write was acknowledged before what its trigger or key had written was in both stores
-Status: fixed. Row: none, found in this round. Checks: `core-backlog-loses-triggers-write` `core-cascade-to-other-link-not-settled`
+Status: fixed. Row: none. Checks: `core-backlog-loses-triggers-write` `core-cascade-to-other-link-not-settled`
 
 ## Who found it
 The tester of the core (a model), at 8ff4ad2c.

@@ -1,5 +1,5 @@
 # A write could not be undone, because a later one had taken its unique value
-Status: fixed, but for what Cost says. Row: none, found in this round. Checks: `core-undo-meets-other-link` `move-freed-value-taken-above-read-committed`
+Status: fixed, but for what Cost says. Row: none. Checks: `core-undo-meets-other-link` `move-freed-value-taken-above-read-committed`
 `core-undo-meets-new-rule` `core-undo-meets-landing`
 
 ## Who found it

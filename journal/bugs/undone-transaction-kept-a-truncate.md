@@ -1,5 +1,5 @@
 # A transaction that was told to run again had already emptied another table
-Status: fixed. Row: none, found in this round. Checks: `wrapper-undone-keeps-truncate`
+Status: fixed. Row: none. Checks: `wrapper-undone-keeps-truncate`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.

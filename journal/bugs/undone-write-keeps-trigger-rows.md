@@ -1,5 +1,5 @@
 # An undone routed write kept what its trigger had written
-Status: partly fixed. Row: none, found in this round. Checks: `core-undone-write-keeps-trigger-rows` `record-undone-write-keeps-outbox` `wrapper-outbox-write-stalls-link` `record-undone-write-notifies`
+Status: partly fixed. Row: none. Checks: `core-undone-write-keeps-trigger-rows` `record-undone-write-keeps-outbox` `wrapper-outbox-write-stalls-link` `record-undone-write-notifies`
 
 ## Who found it
 Two independent testers (models), of the core and of the clients, at 8ff4ad2c.

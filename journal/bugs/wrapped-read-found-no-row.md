@@ -1,5 +1,5 @@
 # A wrapped read in a split found no row for a record that existed
-Status: open. Row: none, found in this round. Checks: none
+Status: open. Row: none. Checks: none
 
 ## Who found it
 The independent check of the promises, seed 95442395, at 5d57f80b, on a machine with a load average of up to 350.

@@ -1,5 +1,5 @@
 # A wrapped connection for one placement value can read another link's unsettled write
-Status: fixed. Row: none, found in this round. Checks: `wrapper-reads-other-link-unsettled`
+Status: fixed. Row: none. Checks: `wrapper-reads-other-link-unsettled`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.

@@ -1,5 +1,5 @@
 # A wrapped transaction committed a value that it had computed from an undone write
-Status: fixed. Row: none, found in this round. Checks: `wrapper-writes-on-undone-read`
+Status: fixed. Row: none. Checks: `wrapper-writes-on-undone-read`
 
 ## Who found it
 The tester of the clients (a model), at 8ff4ad2c.
