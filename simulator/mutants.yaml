@@ -62,6 +62,12 @@
     file: MemoryCopies.java
     text: *held
     replacement: '!side.disk().versions.containsKey(item.key()) || !side.disk().rows.containsKey(item.key())'
+- name: tombstones-records
+  rule: And it stops the copy of mapped records
+  file: postgres/move/move_ranges.sql
+  text: 'NOT IN (TABLE held));'
+  replacement: 'NOT IN (SELECT (key).* FROM unnest(_held) WHERE (key).k1 IN (SELECT id FROM boxes)));'
+  test: stores/postgres postgres/MoveTest#aCopyThatIsHeldNeverLandsOverALaterWrite
 
 # Layouts in different stores
 - name: version-guard

@@ -27,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /** What a store tells the sessions of the routers' SQL port, and how its steps wait for them. */
 class GateTest {
+    private static final String SCHEMA_GONE = "3F000";
+    private static final String LATCH_GONE = "42704";
     private static final String SCHEMA = """
             CREATE TYPE mood AS ENUM ('fine');
             CREATE TABLE people (id integer PRIMARY KEY, n integer NOT NULL DEFAULT 0);
@@ -110,24 +112,24 @@ class GateTest {
                 PortSession port = new PortSession(move.old, "main")) {
             port.enter();
             move.start().fill();
-            assertTurned(port);
+            assertTurned(port, SCHEMA_GONE);
             assertThat(port.enter().at("/links/0/open").asBoolean()).isTrue();
             assertThat(port.enter().at("/links/0/alone").asBoolean()).isFalse();
 
             move.cutOver();
-            assertTurned(port);
+            assertTurned(port, LATCH_GONE);
             assertThat(port.enter().at("/links/0/open").asBoolean()).isFalse();
 
             try (PortSession there = new PortSession(move.next.getFirst(), "next")) {
                 assertThat(there.enter().at("/links/0/open").asBoolean()).isTrue();
                 move.rollBack();
-                assertTurned(there);
+                assertTurned(there, LATCH_GONE);
             }
 
             move.cutOver();
             port.enter();
             move.detach();
-            assertTurned(port);
+            assertTurned(port, LATCH_GONE);
         }
     }
 
@@ -153,7 +155,7 @@ class GateTest {
 
             port.run("UPDATE people SET n = 1; COMMIT");
             close.run();
-            assertTurned(port);
+            assertTurned(port, LATCH_GONE);
         }
     }
 
@@ -265,7 +267,10 @@ class GateTest {
     /** Any change to a schema would have every session plan everything anew. */
     @Test
     void aHandoffTurnsTheGateAndChangesNoSchema() throws SQLException {
-        String schemas = "SELECT concat(oid, ' ', xmin) FROM pg_namespace ORDER BY 1";
+        // Temporary schemas come, and those of spent functions go, whenever the agent gets to them.
+        String schemas = """
+                SELECT concat(oid, ' ', xmin) FROM pg_namespace
+                WHERE nspname !~ '^(pg_(toast_)?temp|switchback(ex|gone))_' ORDER BY 1""";
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 PortSession port = new PortSession(move.old, "main")) {
             port.begin().run("COMMIT");
@@ -273,7 +278,7 @@ class GateTest {
 
             move.cutOver();
 
-            assertTurned(port);
+            assertTurned(port, LATCH_GONE);
             assertThat(move.old.texts(schemas)).isEqualTo(before);
         }
     }
@@ -301,8 +306,8 @@ class GateTest {
         }
     }
 
-    private static void assertTurned(PortSession port) throws SQLException {
-        assertThatThrownBy(port::begin).extracting("SQLState").isIn("3F000", "42704");
+    private static void assertTurned(PortSession port, String sqlState) throws SQLException {
+        assertFails(port::begin, sqlState);
         port.run("ROLLBACK");
     }
 

@@ -317,9 +317,7 @@ class NameSwapTest {
 
     @Test
     void aMigrationThatAnEarlierReleaseBeganSwapsAtContract() throws SQLException {
-        rig.expand(rig.draft(WIDEN))
-                .database
-                .alter("UPDATE switchback_things.state SET expansion = expansion - 'handover'");
+        rig.expand(rig.draft(WIDEN)).swappingAtContract();
         assertThat(keyType(rig.copy().verify().cutOver())).isEqualTo("integer");
         assertThat(keyType(rig.contract())).isEqualTo("bigint");
         assertThat(rig.patch("1", "{\"total\": 1}").record()).containsPattern("\"edits\": ?1");

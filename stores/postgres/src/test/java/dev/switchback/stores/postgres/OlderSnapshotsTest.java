@@ -8,13 +8,15 @@ import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction that has touched none of the tables, while a copy of one takes its name. */
 class OlderSnapshotsTest {
 
-    @Test
-    void cutoverWaitsForASnapshotFromBeforeTheCopyAndForNoLaterOne() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSwapWaitsForASnapshotFromBeforeTheCopyAndForNoLaterOne(boolean atContract) throws SQLException {
         try (Rig rig = new Rig("""
                         CREATE TABLE orders (id integer PRIMARY KEY, total integer);
                         INSERT INTO orders VALUES (1, 1), (2, 2)""", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
@@ -26,11 +28,15 @@ class OlderSnapshotsTest {
             Database.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
             Database.execute(report, "SET application_name = 'report'");
             Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-            rig.expand(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"))
-                    .copy()
-                    .verify();
+            rig.expand(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"));
+            if (atContract) {
+                rig.swappingAtContract().copy().verify().cutOver().verify();
+            } else {
+                rig.copy().verify();
+            }
+            Runnable swap = atContract ? rig::contract : rig::cutOver;
 
-            assertThatThrownBy(rig::cutOver)
+            assertThatThrownBy(swap::run)
                     .isInstanceOfSatisfying(
                             StoreException.class,
                             held -> assertThat(held.holders())
@@ -40,7 +46,7 @@ class OlderSnapshotsTest {
                                     .contains("report"));
             Database.execute(later, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             Database.execute(report, "COMMIT");
-            rig.cutOver();
+            swap.run();
 
             Database.execute(later, "SELECT 1 / (count(*) = 2)::integer FROM orders");
         }

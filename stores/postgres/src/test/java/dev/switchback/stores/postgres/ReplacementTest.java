@@ -113,9 +113,34 @@ class ReplacementTest {
             rig.amend().verify().cutOver();
             assertThat(rig.database.texts("SELECT indexname FROM pg_indexes WHERE schemaname = 'public'"))
                     .contains("by_total", "late_code");
+            assertThat(rig.database.texts("""
+                    SELECT column_default FROM information_schema.columns
+                    WHERE (table_schema, table_name, column_name) = ('public', 'orders', 'code')""")).singleElement().asString().contains("2");
             assertThat(rig.database.texts("SELECT pg_typeof(id) FROM late")).containsExactly("bigint");
             assertThatThrownBy(() -> rig.database.write("DELETE FROM orders"))
                     .hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void orBlocksContractWhereThatSwapsTheNames() throws SQLException {
+        try (Rig rig = plain("")) {
+            rig.adopt()
+                    .expand(rig.draft(WIDEN))
+                    .swappingAtContract()
+                    .copy()
+                    .verify()
+                    .cutOver();
+            rig.database.alter("CREATE VIEW late AS SELECT id FROM orders; CREATE INDEX by_total ON orders (total)");
+            assertThat(rig.mirror().contractBlockers())
+                    .extracting(Blocker::message)
+                    .contains("the table that replaces public.orders lacks its index by_total");
+            assertThatThrownBy(rig.verify()::contract).hasMessageContaining("by_total");
+
+            rig.amend().verify().contract();
+            assertThat(rig.database.texts("SELECT indexname FROM pg_indexes WHERE schemaname = 'public'"))
+                    .contains("by_total");
+            assertThat(rig.database.texts("SELECT pg_typeof(id) FROM late")).containsExactly("bigint");
         }
     }
 

@@ -276,6 +276,12 @@ final class Rig implements AutoCloseable {
         return shard.look(orders).orElseThrow();
     }
 
+    /** Just after expand. An earlier release noted no handover, so its migrations swap the names at contract. */
+    Rig swappingAtContract() throws SQLException {
+        database.alter("UPDATE switchback_things.state SET expansion = expansion - 'handover'");
+        return this;
+    }
+
     /** From now on a step gives up on a lock at once. */
     Rig impatient() {
         attempt = new LockAttempt(1, Duration.ofMillis(1));
