@@ -34,6 +34,9 @@ The agent now tells a reader at once that the new store is down, and the port as
 
 Results are held up to 8 MB meanwhile, since the question can be put only once they are whole. With both stores up the same question spares a round for a transaction that wrote only tables that stay.
 
+At first every lone read ran again, though its first run had committed. `pg_advisory_unlock` then answered false, and by our reading a `FETCH` from a held cursor would skip rows.
+A statement that changes its session now runs once, and has only the alibi by table. One that hides such an effect in a function, or calls `pg_notify`, still runs twice.
+
 ## What it costs
 While writes are left unsettled, scans of their tables and blocks that use those get `40001`. So does an error, since a failed transaction can be asked nothing.
 

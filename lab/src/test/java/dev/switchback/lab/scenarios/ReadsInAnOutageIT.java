@@ -31,6 +31,8 @@ class ReadsInAnOutageIT extends PortScenario {
         operator.run("adopt", cluster.file("dataset.yaml", dataset), "--wait");
         startMove();
         SqlSession client = closedAtTheEnd(new SqlSession(port(), 0));
+        client.run("SELECT pg_advisory_lock(7)");
+        client.run("DECLARE held CURSOR WITH HOLD FOR SELECT id FROM notes ORDER BY id");
         cluster.kill(Side.NEW.server);
         assertThatThrownBy(() -> client.run(write)).hasMessageStartingWith("08007");
 
@@ -48,6 +50,11 @@ class ReadsInAnOutageIT extends PortScenario {
 
         assertThat(client.text("SELECT balance FROM wallets WHERE id = " + otherId))
                 .isEqualTo(otherId);
+        assertThat(client.text("SELECT pg_advisory_unlock(7)::text"))
+                .as("it runs once, and is not blamed for the read before it")
+                .isEqualTo("true");
+        assertThat(client.texts("FETCH 2 FROM held")).containsExactly("1", "2");
+        client.run("CLOSE held");
         assertThat(client.texts("SELECT body FROM notes")).hasSize(300);
         client.run("BEGIN");
         assertThat(client.text("SELECT count(*) FROM notes")).isEqualTo("300");

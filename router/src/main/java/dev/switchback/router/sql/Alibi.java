@@ -32,7 +32,7 @@ final class Alibi {
                 Slot.WROTE,
                 "SELECT " + wrote + ", CASE WHEN " + wrote + " OR $1::pg_catalog.text::pg_catalog.bool THEN "
                         + sql.metTable() + " END",
-                String.valueOf(transaction.isWatched || transaction.mayHaveWritten));
+                String.valueOf(transaction.isWatched || transaction.mayHaveWritten || transaction.changesSession));
     }
 
     /** Clears an open transaction if it can. */

@@ -141,7 +141,12 @@ final class SessionClues {
                     || token.is("listen")
                     || token.is("unlisten")
                     || (depth == 0
-                            && (token.is("prepare") || token.is("declare") || token.is("close") || token.is("drop")));
+                            && (token.is("prepare")
+                                    || token.is("declare")
+                                    || token.is("fetch")
+                                    || token.is("move")
+                                    || token.is("close")
+                                    || token.is("drop")));
         }
 
         private void seeSet(String rest) {

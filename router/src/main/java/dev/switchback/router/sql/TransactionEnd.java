@@ -252,7 +252,8 @@ final class TransactionEnd {
             transaction.stage = Stage.ENDED;
             transaction.clearance.insist(() -> finish(tag), refusal -> refuseResults(tag, refusal));
         };
-        boolean isLoneRead = !inBlock && COMMIT.equals(tag) && wroteNothing();
+        // The first run has committed, so a second would take a session's lock again, or skip a cursor's rows.
+        boolean isLoneRead = !inBlock && COMMIT.equals(tag) && wroteNothing() && !transaction.changesSession;
         if (isLoneRead && transaction.isWatched && server.isConnected()) {
             // So that the server's loss is met as in an open transaction.
             transaction.stage = Stage.OPEN;

@@ -73,6 +73,8 @@ DECLARE
   _read ${code}.spot[] := nullif(current_setting('switchback.spots', true), '');
   _keys ${code}.key[] := ${code}.unsettled_keys(_links);
   _tables regclass[] := ${tablesOfKeys};
+  -- Or these scans would count against the session's next transaction.
+  _ignored text := pg_stat_force_next_flush();
   _none_deleted boolean;
   _written ${code}.spot[];
 BEGIN
