@@ -90,13 +90,7 @@ final class Race {
         }
     }
 
-    /** Warms up, starts, cuts over, rolls back and cuts over again. */
-    Steps.Verified toLastCutover(Setup setup, Steps job) {
-        setup.warmUp(job);
-        return fromStart(setup, job, new Commentary());
-    }
-
-    /** The same after the warm-up. The watcher gets each status until the copy is verified. */
+    /** Starts, cuts over, rolls back and cuts over again. The watcher gets each status until the copy is verified. */
     Steps.Verified fromStart(Setup setup, Steps job, Consumer<MigrationStatus> watcher) {
         Steps.Verified verified = start(setup, job, watcher);
         thereAndBack(job, verified);

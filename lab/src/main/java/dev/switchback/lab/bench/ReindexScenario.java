@@ -12,6 +12,7 @@ import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.search.Acknowledge;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
         description = "The rebuild of a search index, beside sliced _reindex and a plain bulk load.")
 final class ReindexScenario implements Callable<Integer> {
     private static final int DOCUMENTS_PER_WRITE = 6;
+
+    /** The step in which both layouts are written, and nothing is copied or compared. */
+    private static final String PAUSED = "paused";
 
     private record Searches(Figures before, Figures migrating, Figures handovers, SwitchWaits switches, long failed) {}
 
@@ -48,6 +52,7 @@ final class ReindexScenario implements Callable<Integer> {
     private Acknowledge acknowledge = Acknowledge.INDEXED;
 
     private final List<JobRun> ours = new ArrayList<>();
+    private final List<Figures> paused = new ArrayList<>();
     private final List<Searches> searches = new ArrayList<>();
     private final List<Double> comparedPerSecond = new ArrayList<>();
     private final List<Double> rechecks = new ArrayList<>();
@@ -112,6 +117,8 @@ final class ReindexScenario implements Callable<Integer> {
         verified.ifPresent(start -> {
             Predicate<String> notThePeer = step -> !step.contains("peer");
             ours.add(JobRun.of(load, start, notThePeer, broken));
+            paused.add(load.figures(PAUSED::equals));
+            Bench.progress("  %-8s %s".formatted(PAUSED, paused.getLast().summary()));
             SearchLoad sent = job.searches();
             searches.add(new Searches(
                     sent.figures(Setup.BEFORE::equals),
@@ -132,13 +139,16 @@ final class ReindexScenario implements Callable<Integer> {
     }
 
     private Steps.Verified rebuild(Reindex job) {
+        setup.warmUp(job);
+        Steps.Verified verified = race.start(setup, job, new Commentary());
+        job.load().mark(PAUSED);
+        Waiting.sleep(Duration.ofSeconds(setup.warmUpSeconds).dividedBy(2));
+        job.load().mark("verified");
         if (race.endsAtVerified()) {
-            setup.warmUp(job);
-            Steps.Verified verified = race.start(setup, job, new Commentary());
             Race.show(verified);
             return verified;
         }
-        Steps.Verified verified = race.toLastCutover(setup, job);
+        Race.thereAndBack(job, verified);
         long began = System.nanoTime();
         job.step("verify");
         rechecks.add((System.nanoTime() - began) / 1e9);
@@ -154,7 +164,8 @@ final class ReindexScenario implements Callable<Integer> {
                 .put("acknowledge", acknowledge.name().toLowerCase(Locale.ROOT))
                 .race(ours, "", List.of(), limits);
         if (!ours.isEmpty()) {
-            report.cost("before_search_p99_ms", searches, run -> run.before().readP99())
+            report.cost("paused_write_p99_ms", paused, Figures::writeP99)
+                    .cost("before_search_p99_ms", searches, run -> run.before().readP99())
                     .cost("search_p99_ms", searches, run -> run.migrating().readP99());
         }
         if (!ours.isEmpty() && !race.endsAtVerified()) {
