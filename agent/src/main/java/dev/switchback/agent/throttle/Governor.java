@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Governor {
     /** A shard's own level bears more than the shared one, so that it holds back only a shard that is worse off than the rest. */
-    private static final double OWN_TOLERANCE = 1.5;
+    private static final double OWN_TOLERANCE = 1.15;
+
+    /** Less than one stall leaves of one stream. */
+    private static final double DOUBTFUL_STREAMS = 0.5;
 
     /** A chunk that takes longer is waiting for something, and keeps no other shard from its turn. No pause is longer either. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -34,6 +37,7 @@ public final class Governor {
         private final Level level = new Level();
         private int busy;
         private double p90Millis;
+        private @Nullable Long leftNanos;
     }
 
     /**
@@ -56,17 +60,24 @@ public final class Governor {
         }
     }
 
-    synchronized Seat join() {
-        if (seats.isEmpty()) {
+    synchronized void join(Seat seat) {
+        if (seats.isEmpty() && !hasJustLeft(seat)) {
             level.restart();
             rests = new Rests();
         }
-        seats.add(new Seat());
-        return seats.getLast();
+        seats.add(seat);
     }
 
     synchronized void leave(Seat seat) {
+        // Its step and its build come next, and take no turns. The others get its share as their writes allow.
+        level.scale(1 - 0.5 / seats.size());
         seats.remove(seat);
+        seat.leftNanos = System.nanoTime();
+    }
+
+    /** If so, what its work has learned still holds, as when verification follows the copy. */
+    synchronized boolean hasJustLeft(Seat seat) {
+        return seat.leftNanos != null && System.nanoTime() - seat.leftNanos < Rests.APART.toNanos();
     }
 
     synchronized void restart() {
@@ -101,7 +112,11 @@ public final class Governor {
         double p90Millis =
                 seats.stream().mapToDouble(seat -> seat.p90Millis).average().orElse(0);
         // A rest costs little where little runs, and may show that there is no cause to go so slowly.
-        boolean doubt = seats.stream().filter(this::isSqueezed).count() * 2 >= seats.size();
+        boolean doubt = seats.stream()
+                                .filter(seat -> streamsOf(seat) < DOUBTFUL_STREAMS)
+                                .count()
+                        * 2
+                >= seats.size();
         return rests.advance(
                 held.stream().anyMatch(turn -> turn.running && !hangs(turn)), doubt, Math.min(PATIENCE_NANOS, (long)
                         (2 * p90Millis * 1e6)));
@@ -111,8 +126,12 @@ public final class Governor {
         return rests.latest();
     }
 
-    private boolean isSqueezed(Seat seat) {
-        return Math.min(level.streams(), seat.level.streams()) < 1;
+    synchronized boolean isSqueezed(Seat seat) {
+        return streamsOf(seat) < 1;
+    }
+
+    private double streamsOf(Seat seat) {
+        return Math.min(level.streams(), seat.level.streams());
     }
 
     /** Null once the work is no longer wanted. */

@@ -16,21 +16,26 @@ public final class Pace {
     private static final int TINY_CHUNK = 8;
     private static final int CHUNKS_FOR_A_TINY_ONE = 32;
 
+    /** Verification that follows the copy holds up no write, so its chunks can be longer, and cheaper. */
+    private static final int CHUNKS_FOR_A_FOLLOWER = 3;
+
     private final Work work;
     private final double[] latestMillis = new double[3 * CHUNKS_FOR_A_TINY_ONE];
     private long given;
     private long timed;
     private double size;
+    private long followed;
+    private int unfollowed;
 
     /** A kind of chunk, and how long its records should take, as a part of the target. */
     public enum Work {
         /** A write to a record in the chunk waits for it, and so does the rest of that write's group. */
-        COPY(0.35, 32),
+        COPY(0.5, 32),
         /** A write meets it only in the new store. */
         COPY_BETWEEN_STORES(0.9, 32),
         VERIFY(1, 32),
-        /** No write waits for it, and an index takes large batches far more cheaply. */
-        INDEX(8, 200);
+        /** A larger batch is a little cheaper, but keeps several of the index's threads and the agent's collector busy. */
+        INDEX(1.75, 200);
 
         private final double partOfTarget;
         private final int smallestChunk;
@@ -49,6 +54,14 @@ public final class Pace {
 
     int nextSize() {
         return ++given % CHUNKS_FOR_A_TINY_ONE == STREAMS ? TINY_CHUNK : (int) size;
+    }
+
+    /** Takes a chunk's size, and gives that of the follower which is due after it, or 0. */
+    int toFollow(int chunkSize) {
+        unfollowed += chunkSize;
+        int due = ++followed % CHUNKS_FOR_A_FOLLOWER == 0 || unfollowed + chunkSize > LARGEST_CHUNK ? unfollowed : 0;
+        unfollowed -= due;
+        return due;
     }
 
     void chunkTook(int records, double millis, double targetMillis) {

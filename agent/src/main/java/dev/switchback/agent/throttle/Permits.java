@@ -8,18 +8,14 @@ import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's side of the throttle: it judges the shard's writes for the {@link Governor}, and says when a chunk may run and how large. */
+/** One shard's side of the throttle: it says when a chunk may run and how large. */
 public final class Permits {
-    private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
-
-    /** Work follows a step, after which every session plans anew. Until that is over the level stays at its first value. */
-    private static final Duration AFTER_A_STEP = Duration.ofMillis(400);
-
     private final WriteLatency latency;
     private final Governor governor;
     private final Cap cap = new Cap();
     private volatile double targetMillis = Throttle.DEFAULT.targetP99Millis();
     private volatile @Nullable Stint stint;
+    private volatile @Nullable Judge lastJudge;
 
     public Permits(WriteLatency latency) {
         this.latency = latency;
@@ -36,7 +32,12 @@ public final class Permits {
 
     /** One at a time. */
     public Stint begin(Pace.Work work) {
-        Stint begun = new Stint(work);
+        Judge last = lastJudge;
+        Judge judge = last != null && governor.hasJustLeft(last.seat()) ? last : new Judge(latency);
+        lastJudge = judge;
+        judge.beginOtherWork();
+        governor.join(judge.seat());
+        Stint begun = new Stint(work, judge);
         stint = begun;
         return begun;
     }
@@ -52,7 +53,7 @@ public final class Permits {
     void observe(Duration replicaLag) {
         Stint current = stint;
         if (current != null && !isOff()) {
-            current.observe(replicaLag);
+            current.judge.observe(targetMillis, replicaLag);
         }
     }
 
@@ -60,45 +61,42 @@ public final class Permits {
         return targetMillis == 0;
     }
 
-    /** One stretch of one kind of work. What it learns is not kept, since a step between two may change what writes cost. */
+    /** One stretch of one kind of work. */
     public final class Stint implements AutoCloseable {
-        private final long judgedFromNanos = System.nanoTime() + AFTER_A_STEP.toNanos();
-        private final Governor.Seat seat = governor.join();
         private final Pace pace;
-        private final Baseline baseline =
-                new Baseline(latency.between(judgedFromNanos - Tail.WINDOW_NANOS, judgedFromNanos));
-        private long observedNanos = judgedFromNanos;
-        private Tail tail = Tail.of(targetMillis, baseline);
-        private volatile @Nullable String reason;
+        private final Judge judge;
 
-        private Stint(Pace.Work work) {
+        private Stint(Pace.Work work, Judge judge) {
             pace = new Pace(work);
+            this.judge = judge;
         }
 
         /**
-         * Waits for a turn and runs a chunk, which takes a size and returns how many records it passed. If it passed any, the
-         * {@code follower} gets the same size and turn. False if the chunk returned less than 0, or was no longer wanted.
+         * Waits for a turn and runs a chunk, which takes a size and returns how many records it passed. Now and then the
+         * {@code follower} gets the same turn, and the sizes of the chunks since its last. False if the chunk returned less than 0, or was no longer wanted.
          */
         public boolean run(IntUnaryOperator chunk, IntConsumer follower, BooleanSupplier wanted)
                 throws InterruptedException {
             int size = cap.take(Pace.LARGEST_CHUNK, wanted);
             boolean off = isOff();
-            Governor.Turn turn = off || size == 0 ? null : governor.take(seat, wanted);
+            Governor.Turn turn = off || size == 0 ? null : governor.take(judge.seat(), wanted);
             if (size == 0 || (turn == null && !off)) {
                 return false;
             }
             int records = 0;
+            long began = System.nanoTime();
             try {
                 int asked = off ? size : Math.min(size, nextSize());
-                long began = System.nanoTime();
                 records = chunk.applyAsInt(asked);
                 chunkTook(size, records, (System.nanoTime() - began) / 1e6);
-                if (records > 0) {
-                    follower.accept(asked);
+                int toFollow = records > 0 ? toFollow(asked) : 0;
+                if (toFollow > 0) {
+                    follower.accept(toFollow);
                 }
                 return records >= 0;
             } finally {
                 if (turn != null) {
+                    judge.worked(System.nanoTime() - began);
                     governor.giveBack(turn, records >= 0);
                 }
             }
@@ -106,6 +104,10 @@ public final class Permits {
 
         private synchronized int nextSize() {
             return pace.nextSize();
+        }
+
+        private synchronized int toFollow(int size) {
+            return pace.toFollow(size);
         }
 
         private void chunkTook(int size, int records, double millis) {
@@ -117,58 +119,15 @@ public final class Permits {
             }
         }
 
-        /** For one thread. */
-        private void observe(Duration replicaLag) {
-            Rests.Quiet rest = governor.latestRest();
-            if (governor.isResting()) {
-                return;
-            }
-            if (rest != null && rest.toNanos() - observedNanos > 0) {
-                baseline.add(latency.between(rest.fromNanos(), rest.toNanos()));
-                observedNanos = rest.toNanos();
-            }
-            tail = Tail.of(targetMillis, baseline);
-            long now = System.nanoTime();
-            Writes latest = latency.between(observedNanos, now);
-            if (latest.count() > 0) {
-                observedNanos = now;
-                steer(latest, spent(now), replicaLag);
-            }
-        }
-
-        private double spent(long now) {
-            long from = now - Tail.WINDOW_NANOS;
-            return tail.spent(
-                    latency.between(from, judgedFromNanos), latency.between(Math.max(from, judgedFromNanos), now));
-        }
-
-        private void steer(Writes latest, double spent, Duration replicaLag) {
-            boolean lags = replicaLag.compareTo(LAG_LIMIT) > 0;
-            boolean swamped = baseline.isSwamped(targetMillis);
-            double mostStreams = lags ? 0 : Pace.STREAMS * (1 - spent * spent);
-            governor.steer(
-                    seat,
-                    new Governor.Sample(tail.pressure(latest), mostStreams, latest.percentileMillis(90), swamped));
-            if (lags) {
-                reason = "replica lag " + replicaLag.toSeconds() + " s";
-            } else if (mostStreams < 2) {
-                reason = "too many writes have lately taken over %.0f ms".formatted(tail.slowMillis());
-            } else {
-                reason = swamped || governor.holdsBack(seat)
-                        ? "writes are queueing, p99 %.0f ms".formatted(latest.percentileMillis(99))
-                        : null;
-            }
-        }
-
         private Optional<String> slowed() {
-            return Optional.ofNullable(isOff() ? null : reason)
+            return Optional.ofNullable(isOff() ? null : judge.reason())
                     .or(() -> cap.isSet() ? Optional.of("at the rate limit") : Optional.empty());
         }
 
         @Override
         public void close() {
             stint = null;
-            governor.leave(seat);
+            governor.leave(judge.seat());
         }
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * whose shards share a machine rest together, and none takes another's work for the way that things are.
  */
 final class Rests {
-    private static final long APART_MILLIS = 3_000;
+    static final Duration APART = Duration.ofSeconds(3);
 
     /** It divides the other, so that an agent in doubt still meets the rest of them. */
     private static final long APART_IN_DOUBT_MILLIS = 500;
@@ -29,7 +29,7 @@ final class Rests {
     boolean advance(boolean chunksRun, boolean doubt, long settleNanos) {
         long now = System.nanoTime();
         long wallMillis = System.currentTimeMillis();
-        long apart = doubt ? APART_IN_DOUBT_MILLIS : APART_MILLIS;
+        long apart = doubt ? APART_IN_DOUBT_MILLIS : APART.toMillis();
         // The work gets at least as long as the last rest took.
         boolean mayRest = latest == null || now - latest.toNanos() >= latest.toNanos() - beganNanos;
         if (!draining && mayRest && wallMillis / apart != askedMillis / apart) {

@@ -32,7 +32,9 @@ public final class WriteLatency {
 
     synchronized void recordWhole(long nanos) {
         long now = System.nanoTime();
-        if (kept == millis.length && kept < MOST_KEPT && now - endedNanos[place(recorded)] < Tail.WINDOW_NANOS) {
+        if (kept == millis.length
+                && kept < MOST_KEPT
+                && now - endedNanos[place(recorded)] < SlowWriteBudget.WINDOW.toNanos()) {
             grow();
         }
         endedNanos[place(recorded)] = now;

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A shard or a link of a move, as its {@link Worker} sees it. It also builds constraints. */
@@ -33,6 +34,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     /** A migration's looks also read the user's rows, for what would hold up its contract. */
     private static final Duration BACKSTOP_IN_A_MIGRATION = Duration.ofSeconds(10);
+
+    /** Of the copy. Validating a foreign key takes about as long as three streams need to verify the rest. */
+    private static final double PART_FOLLOWED = 0.8;
 
     /** As {@link WorkTarget#asked}. */
     public record Asked(Epoch epoch, long verifyRound) {}
@@ -317,7 +321,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
             Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
             // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
-            streams.run(name(), work, filling.following(mirror::copy), mirror::verify, wanted);
+            IntUnaryOperator follower = size -> leavesVerificationForTheBuild(migration) ? 0 : mirror.verify(size);
+            streams.run(name(), work, filling.following(mirror::copy), follower, wanted);
         } else if (!look.attached()) {
             worker.patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
         } else if (facts.verifiedRound() < migration.verifyRound()) {
@@ -331,6 +336,14 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             return;
         }
         loops.awaitFreshLook();
+    }
+
+    /** Building the constraints needs the whole copy and takes one processor, so the others should have work left by then. */
+    private boolean leavesVerificationForTheBuild(MigrationOrders migration) {
+        return migration.throttle().maxRecordsPerSecond() == 0
+                && latest().filter(look -> look.facts().move() == null
+                                && look.copiedRecords() > PART_FOLLOWED * look.totalRecords())
+                        .isPresent();
     }
 
     private void build() throws InterruptedException {

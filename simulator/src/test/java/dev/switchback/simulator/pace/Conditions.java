@@ -30,6 +30,8 @@ final class Conditions {
     /** Every write waits so much longer from the copy's start, as behind a queue that expand has left. */
     double backlogMillis;
 
+    double backlogForSeconds = Double.MAX_VALUE;
+
     double stallMillis = 35;
 
     /** A shard stalls each time that so many have been copied, as for a new WAL file. */
@@ -37,6 +39,9 @@ final class Conditions {
 
     /** Those of each shard that the copy does not cause. */
     double foreignStallsPerSecond;
+
+    /** Of the first shard's writes, those that take a stall's length at any pace, as behind a hot record. */
+    double hotShare;
 
     /** All shards stall once, for so long and at this time from the copy's start. */
     double loneStallMillis;

@@ -87,7 +87,7 @@ class ThrottleTest {
         });
 
         assertThat(runs).allSatisfy(run -> {
-            // A window's slow writes come early in it, so one that the copy's end cuts short may have too many.
+            assertThat(run.worstWindow()).isLessThan(20);
             assertThat(run.worstWholeWindow()).isPositive().isLessThan(20);
             assertThat(run.reasons()).contains("too many writes have lately taken over 20 ms");
         });
@@ -122,7 +122,50 @@ class ThrottleTest {
             given.backlogMillis = 1_000;
         });
 
-        assertThat(runs).allSatisfy(run -> assertThat(run.seconds()).isBetween(35.0, 100.0));
+        assertThat(runs).allSatisfy(run -> {
+            assertThat(run.seconds()).isBetween(35.0, 100.0);
+            assertThat(run.reasons()).anyMatch(reason -> reason.startsWith("writes are queueing"));
+        });
+    }
+
+    /** Undisturbed, this copy takes up to 16 s. */
+    @Test
+    void itIsBackAtFullSpeedSoonAfterWritesThatTookSeconds() {
+        expectSeconds(
+                run(given -> {
+                    given.backlogMillis = 1_000;
+                    given.backlogForSeconds = 15;
+                }),
+                15 + 16 + 3);
+    }
+
+    @Test
+    void slowWritesThatBeginWithTheCopyAndThenEndExcuseNoLaterOnes() {
+        List<Result> runs = run(given -> {
+            given.records = 400_000;
+            given.backlogMillis = 40;
+            given.backlogForSeconds = 4;
+        });
+
+        assertThat(runs)
+                .allSatisfy(
+                        run -> assertThat(run.worstLaterWindow()).isPositive().isLessThan(20));
+        expectSeconds(runs, 45);
+    }
+
+    @Test
+    void sixtyFourShardsOfOneAgentShareAMachine() {
+        // Its 512 streams make a seed dear.
+        List<Result> runs = run(1, given -> {
+            given.shards = 64;
+            given.agents = 1;
+            given.records = 2_000;
+            given.writesPerSecond = 100;
+            given.coresOfTheLoad = 16;
+        });
+
+        expectHeld(runs);
+        expectSeconds(runs, 10);
     }
 
     @Test
@@ -139,6 +182,28 @@ class ThrottleTest {
 
         expectSeconds(runs, 28);
         assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isLessThan(35 * 1.2));
+    }
+
+    @Test
+    void aHotRecordsSlowWritesAreNotHeldAgainstItsShard() {
+        expectSeconds(run(given -> given.hotShare = 0.015), 20);
+    }
+
+    /** With no stall this copy takes about 125 s. */
+    @Test
+    void smallNoisyMachinesThatMissTheTargetAnywayKeepAFairPace() {
+        List<Result> runs = run(given -> {
+            given.shards = 2;
+            given.machines = 2;
+            given.cores = 3;
+            given.coresOfTheLoad = 0.8;
+            given.records = 703_000;
+            given.writesPerSecond = 390;
+            given.foreignStallsPerSecond = 0.8;
+        });
+
+        expectSeconds(runs, 125 * 1.5);
+        assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isBetween(20.0, 35.0));
     }
 
     @Test
@@ -217,9 +282,13 @@ class ThrottleTest {
     }
 
     private static List<Result> run(Consumer<Conditions> change) {
+        return run(SEEDS, change);
+    }
+
+    private static List<Result> run(int seeds, Consumer<Conditions> change) {
         Conditions given = new Conditions();
         change.accept(given);
-        return LongStream.range(0, SEEDS)
+        return LongStream.range(0, seeds)
                 .mapToObj(seed -> Trial.run(given, seed))
                 .toList();
     }

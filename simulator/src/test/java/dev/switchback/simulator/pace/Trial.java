@@ -38,6 +38,7 @@ final class Trial {
             double p99,
             double worstWindow,
             double worstWholeWindow,
+            double worstLaterWindow,
             double worstShard,
             double longest,
             Set<String> reasons) {}
@@ -85,8 +86,11 @@ final class Trial {
                 .limit(given.agents)
                 .toList();
         List<Shard> shards = IntStream.range(0, given.shards)
-                .mapToObj(i -> new Shard(machines.get(i % given.machines), agents.get(i % given.agents), (int)
-                        (given.records * (i == 0 ? given.firstShardsPart : 1))))
+                .mapToObj(i -> new Shard(
+                        machines.get(i % given.machines),
+                        agents.get(i % given.agents),
+                        (int) (given.records * (i == 0 ? given.firstShardsPart : 1)),
+                        i == 0 ? given.hotShare : 0))
                 .toList();
         while (now() < LONGEST_MILLIS && shards.stream().anyMatch(shard -> shard.copied < shard.records)) {
             double before = now();
@@ -107,19 +111,22 @@ final class Trial {
         return new Result(
                 now() / 1000,
                 p99(writes),
-                worstP99By(write -> Math.min(lastWindow, write.window())),
+                worstP99By(writes, write -> Math.min(lastWindow, write.window())),
                 IntStream.range(0, (int) (now() / WINDOW_MILLIS))
                         .mapToDouble(window -> p99(writes.stream()
                                 .filter(write -> write.window() == window)
                                 .toList()))
                         .max()
                         .orElse(0),
-                worstP99By(Write::shard),
+                worstP99By(
+                        writes.stream().filter(write -> write.window() > 0).toList(),
+                        write -> Math.min(lastWindow, write.window())),
+                worstP99By(writes, Write::shard),
                 writes.stream().mapToDouble(Write::millis).max().orElse(0),
                 reasons);
     }
 
-    private double worstP99By(Function<Write, Object> group) {
+    private static double worstP99By(List<Write> writes, Function<Write, Object> group) {
         return writes.stream().collect(Collectors.groupingBy(group)).values().stream()
                 .mapToDouble(Trial::p99)
                 .max()
@@ -147,13 +154,15 @@ final class Trial {
     private final class Shard implements PacedAgent.Store {
         private final Processors machine;
         private final int records;
+        private final double hotShare;
         private final PacedAgent.Copy copy;
         private int claimed;
         private int copied;
         private double writesDue;
         private double stalledUntil = -Double.MAX_VALUE;
 
-        Shard(Processors machine, PacedAgent agent, int records) {
+        Shard(Processors machine, PacedAgent agent, int records, double hotShare) {
+            this.hotShare = hotShare;
             this.machine = machine;
             this.records = records;
             copy = agent.add(this);
@@ -174,7 +183,12 @@ final class Trial {
                 copy.slowed().ifPresent(reasons::add);
             }
             for (writesDue += given.writesPerSecond * (to - from) / 1000; writesDue >= 1; writesDue--) {
-                Write write = new Write(this, to, timeOf(given.medianWriteMillis) + (to < 0 ? 0 : given.backlogMillis));
+                Write write = new Write(
+                        this,
+                        to,
+                        (hotShare > 0 && random.nextDouble() < hotShare ? given.stallMillis : 0)
+                                + timeOf(given.medianWriteMillis)
+                                + (to < 0 || to / 1000 > given.backlogForSeconds ? 0 : given.backlogMillis));
                 if (to >= 0) {
                     writes.add(write);
                 }
