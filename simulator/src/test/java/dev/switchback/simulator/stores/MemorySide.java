@@ -3,6 +3,7 @@ package dev.switchback.simulator.stores;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.spec.Link;
@@ -125,6 +126,9 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
 
     @Override
     public List<Blocker> obstaclesToCutover() {
+        if (!disk().installed) {
+            throw ProblemException.refused("not_adopted", "it does not hold the dataset", "adopt it again");
+        }
         return List.of();
     }
 
