@@ -11,6 +11,10 @@ SET row_security = off;
 
 CREATE SCHEMA switchback_leave_requests;
 
+CREATE SCHEMA switchbackex_leave_requests;
+
+COMMENT ON SCHEMA switchbackex_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+
 CREATE SCHEMA switchbackfn_leave_requests;
 
 COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
@@ -40,6 +44,19 @@ CREATE TYPE switchbackfn_leave_requests.answer AS (
 	unsettled boolean,
 	documents text[],
 	parcel text[]
+);
+
+CREATE TYPE switchbackfn_leave_requests.column_values AS (
+	integers bigint[],
+	booleans boolean[],
+	numerics numeric[],
+	floats double precision[],
+	dates date[],
+	times timestamp without time zone[],
+	instants timestamp with time zone[],
+	uuids uuid[],
+	bytes bytea[],
+	texts text[]
 );
 
 CREATE TYPE switchbackfn_leave_requests.counts AS (
@@ -151,6 +168,15 @@ CREATE TYPE switchbackfn_leave_requests.row_0 AS (
 	revision integer
 );
 
+CREATE TYPE switchbackfn_leave_requests.sealing AS (
+	link integer,
+	run bigint,
+	xid bigint,
+	stamps text,
+	prepare_as text,
+	parcel bytea
+);
+
 CREATE TYPE switchbackfn_leave_requests.shown AS (
 	employee_id bigint,
 	id bigint,
@@ -160,6 +186,12 @@ CREATE TYPE switchbackfn_leave_requests.shown AS (
 	status text,
 	note text,
 	revision integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.spot AS (
+	relation oid,
+	page integer,
+	tuple smallint
 );
 
 CREATE TYPE switchbackfn_leave_requests.step AS (
@@ -189,9 +221,12 @@ CREATE TYPE switchbackfn_leave_requests.written AS (
 	revision text
 );
 
+CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
+	CONSTRAINT "c707bdd6-5dd0-49ba-ac1c-b22af6df7785" CHECK (true);
+
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16950::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16966::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -283,11 +318,14 @@ CREATE FUNCTION switchbackfn_leave_requests.admit_writer(_open switchbackmv_leav
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _link record;
+  _link "switchbackmv_leave_requests".fences;
+  _met integer[] := '{}';
   _told text := coalesce(current_setting('switchback.told_1038803020', true), '');
   _is_own boolean := coalesce(current_setting('switchback.wrapped_1038803020', true), '') <> '';
 BEGIN
-  FOR _link IN SELECT link, min(epoch) AS epoch FROM unnest(_open) WHERE NOT alone GROUP BY link LOOP
+  FOREACH _link IN ARRAY _open LOOP
+    CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
+    _met := _met || _link.link;
     IF NOT true THEN
       IF (CASE WHEN "switchbackfn_leave_requests".is_port() THEN current_setting('switchback.dataset', true) = 'leave_requests'
                ELSE _is_own END) IS NOT TRUE THEN
@@ -298,9 +336,10 @@ BEGIN
     ELSIF "switchbackfn_leave_requests".is_port() THEN
       IF strpos(_told, format('<%s>', _link.link)) = 0 THEN
         _told := set_config('switchback.told_1038803020', format('%s<%s>', _told, _link.link), true);
-        PERFORM "switchbackfn_leave_requests".note_port_writer();
-        PERFORM "switchbackfn_leave_requests".tell_port(json_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'parts', json_build_array(
-          json_build_object('shard', _link.link, 'epochs', array_fill(_link.epoch, ARRAY[16])))));
+        PERFORM "switchbackfn_leave_requests".note_port_writer(), "switchbackfn_leave_requests".tell_port(json_build_object(
+          'layout', (SELECT layout FROM "switchback_leave_requests".state), 'parts', json_build_array(
+            json_build_object('shard', _link.link, 'epochs', array_fill(min(epoch), ARRAY[16])))))
+        FROM unnest(_open) WHERE link = _link.link AND NOT alone;
       END IF;
     ELSIF "switchbackfn_leave_requests".is_agent() OR "switchbackfn_leave_requests".is_wrapper() OR _is_own THEN
       -- Its write of another dataset has come here, and it must wait for await_carried.
@@ -407,8 +446,8 @@ CREATE FUNCTION switchbackfn_leave_requests.as_stored(k switchbackfn_leave_reque
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN coalesce((SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])), k);
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN coalesce((SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])), k);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.as_texts(_names text[]) RETURNS text
@@ -543,7 +582,7 @@ BEGIN
     DECLARE
       _open "switchbackmv_leave_requests".ranges := (SELECT r FROM "switchbackmv_leave_requests".ranges r WHERE link = _link AND upto IS NULL);
       _last "switchbackfn_leave_requests".key :=
-        (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
+        (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
     BEGIN
       IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > ("switchbackfn_leave_requests".keys_of(_open.after))[1]) THEN
@@ -684,6 +723,19 @@ BEGIN
 ;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.bytes_between(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN (SELECT coalesce(sum(0::bigint + 16 + 16 + 16 + 16 + coalesce(octet_length(t."note"), 0) + 4 + coalesce(octet_length(t."reason"), 0) + 4 + 16 + coalesce(octet_length(t."status"), 0) + 4), 0) FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))) t);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.bytes_of(_keys switchbackfn_leave_requests.key[], _most bigint) RETURNS bigint
     LANGUAGE plpgsql STABLE
     AS $$
@@ -705,6 +757,8 @@ DECLARE
   _being_put text := "switchbackfn_leave_requests".keys_being_put();
   _wrapped text := coalesce(current_setting('switchback.wrapped_1038803020', true), '');
   _together CONSTANT boolean := true;
+  _slices integer[];
+  _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
     IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::"switchbackfn_leave_requests".key[])) THEN
@@ -712,20 +766,32 @@ BEGIN
     END IF;
     RETURN;
   END IF;
-  _open := "switchbackfn_leave_requests".enter_slices(true, ARRAY(SELECT DISTINCT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM unnest(_keys) k));
-  PERFORM "switchbackfn_leave_requests".admit_writer(_open);
-  IF _wrapped NOT IN ('', 'all') AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
-  ELSIF true AND _wrapped <> '' AND "switchbackfn_leave_requests".is_agent() THEN
+  IF cardinality(_keys) = 1 THEN
+    DECLARE
+      k "switchbackfn_leave_requests".key := _keys[1];
+    BEGIN
+      _slices := ARRAY[((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer];
+    END;
+  ELSE
+    _slices := ARRAY(SELECT DISTINCT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM unnest(_keys) k);
+  END IF;
+  _open := "switchbackfn_leave_requests".enter_slices(true, _slices);
+  _ignored := "switchbackfn_leave_requests".admit_writer(_open);
+  IF _wrapped NOT IN ('', 'all') THEN
+    IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
+      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
+    END IF;
+  END IF;
+  IF true AND _wrapped <> '' AND "switchbackfn_leave_requests".is_agent() THEN
     -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
     IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
       RAISE INFO SQLSTATE '01SB1' USING MESSAGE = 'switchback: the transaction has written a further record';
     END IF;
     PERFORM "switchbackfn_leave_requests".keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
   END IF;
-  PERFORM "switchbackfn_leave_requests".bump(_keys, 1), set_config('switchback.captured', 'on', true);
+  _ignored := concat("switchbackfn_leave_requests".bump(_keys, 1), "switchbackfn_leave_requests".forget_added(_keys), set_config('switchback.captured', 'on', true));
   IF NOT true THEN
-    PERFORM "switchbackfn_leave_requests".hold_written(_keys);
+    _ignored := "switchbackfn_leave_requests".hold_written(_keys);
     RETURN;
   END IF;
   IF -- A condition: this transaction has been asked more often than the server has room for its subtransactions.
@@ -815,13 +881,13 @@ DECLARE
   _own "switchbackfn_leave_requests".key[];
   _fitting integer;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   -- Loading each record by its key, to measure its text, would cost more than copying it.
   RETURN (SELECT key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
-UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
-UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
-UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))) t(key, n, bytes) WHERE n > _skip OR bytes > 2097152 LIMIT 1);
+(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))
+UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key, row_number() OVER so_far, sum(0::bigint + 20 + 20 + 20 + 20 + coalesce(octet_length(t."reason"), 0) + 1 + coalesce(octet_length(t."status"), 0) + 1 + coalesce(octet_length(t."note"), 0) + 1 + 20) FILTER (WHERE true AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link) OVER so_far FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL WINDOW so_far AS (ORDER BY t."employee_id", t."id" ROWS UNBOUNDED PRECEDING))) t(key, n, bytes) WHERE n > _skip OR bytes > 2097152 LIMIT 1);
   _own := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, _skip + 1)) k
                 WHERE (0 * 1 + 0 / 1)::integer = _link);
   _fitting := "switchbackfn_leave_requests".parcelful(_own);
@@ -829,10 +895,10 @@ UNION ALL (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".ke
     RETURN _own[_fitting];
   END IF;
   RETURN (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text) RETURNS boolean
@@ -1062,7 +1128,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel, _columns switchbackfn_leave_requests.column_values[] DEFAULT NULL::switchbackfn_leave_requests.column_values[]) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -1089,7 +1155,7 @@ DECLARE
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
-  _written text[] := string_to_array(_parcel.records COLLATE "C", ')"(');
+  _written text[] := CASE WHEN _columns IS NULL THEN string_to_array(_parcel.records COLLATE "C", ')"(') END;
   _records "switchbackfn_leave_requests".record[];
   _unread text[];
   _held "switchbackfn_leave_requests".item[];
@@ -1130,16 +1196,24 @@ BEGIN
   BEGIN
     INSERT INTO "switchback_leave_requests".versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
     PERFORM set_config('switchback.storing', '0', true);
-    INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
+    IF _columns IS NULL THEN
+    INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM unnest(_records) r WHERE r."employee_id" IS NOT NULL)
 SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q;
+    ELSIF _parcel.records = "switchbackfn_leave_requests".plain_form() THEN
+      RAISE data_exception;
+    ELSE
+      RAISE data_exception;
+    END IF;
     PERFORM set_config('switchback.storing', '', true);
     SET CONSTRAINTS ALL IMMEDIATE;
   EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
     IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
       RAISE;
+    ELSIF _columns IS NOT NULL THEN
+      RAISE data_exception USING MESSAGE = 'switchback: the chunk does not fit as a whole, and will come as records';
     END IF;
     _stored := false;
     _expected := cardinality(_held);
@@ -1192,23 +1266,20 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key;
-  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  IF cardinality(_stamps) < 16 THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
-  END IF;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   ends := coalesce("switchbackfn_leave_requests".parts_of("switchbackfn_leave_requests".chunk_end(_link, _after, "switchbackfn_leave_requests".key_of(_range_end), _size)), _range_end);
   _upto := "switchbackfn_leave_requests".key_of(ends);
-  SELECT 0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
-  FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto)) WHERE epoch > 0;
+  parcel := "switchbackfn_leave_requests".parcel_of_chunk(_link, _after, _upto);
+  IF parcel.stamps IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
+  END IF;
   -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
   SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(r);
-  parcel.unfit := "switchbackfn_leave_requests".added_between(_link, _after, _upto);
+(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(r);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.count_tombstones(_link integer, _from text[], _size integer, OUT tombstones bigint, OUT records bigint, OUT ends text[]) RETURNS record
@@ -1240,7 +1311,7 @@ DECLARE
   _skip bigint := _size;
   _upto "switchbackfn_leave_requests".key;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   _upto := (SELECT ROW(t.*)::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
 (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
 UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" OFFSET _skip LIMIT 1)
@@ -1249,7 +1320,7 @@ UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHE
   ends := "switchbackfn_leave_requests".parts_of(_upto);
   SELECT count(*) - count(living), count(living) INTO tombstones, records
   FROM (SELECT (key).* FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto))) k
-  LEFT JOIN LATERAL (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) LIMIT 1) r(living) ON true;
+  LEFT JOIN LATERAL (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) LIMIT 1) r(living) ON true;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.counts_of(_table oid) RETURNS switchbackfn_leave_requests.counts
@@ -1273,10 +1344,10 @@ DECLARE
   _sample "switchbackfn_leave_requests".key[];
   _last "switchbackfn_leave_requests".key;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   _sample := ARRAY(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM public.leave_requests t TABLESAMPLE SYSTEM (_percent) ORDER BY t."employee_id", t."id");
   _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
+  _last := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
   _bounds := ARRAY(
     SELECT DISTINCT bound FROM (
       SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
@@ -1296,15 +1367,15 @@ BEGIN
   IF false THEN
     _present := "switchbackfn_leave_requests".lock_partitioned_root(k);
   ELSE
-    PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+    PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
     _present := FOUND;
   END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
 ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
                      AND "switchbackfn_leave_requests".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0))
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0))
   INTO _present, _shown, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) v ON true;
   _shown := _present AND _shown;
@@ -1418,16 +1489,16 @@ DECLARE
   _upto "switchbackfn_leave_requests".key;
   _records "switchbackfn_leave_requests".record[];
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   ends := coalesce(CASE WHEN _size > 0 THEN "switchbackfn_leave_requests".parts_of("switchbackfn_leave_requests".chunk_end(_link, _after, "switchbackfn_leave_requests".key_of(_range_end), _size)) END, _range_end);
   _upto := "switchbackfn_leave_requests".key_of(ends);
   size := 0;
   IF true THEN
     SELECT count(*), coalesce(bit_xor(hash), 0) INTO size, digest FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(hash);
+(SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT hashtextextended(coalesce(t."revision"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."days"::text, '') COLLATE "C", hashtextextended(coalesce(t."first_day"::text, '') COLLATE "C", hashtextextended(coalesce(t."id"::text, '') COLLATE "C", hashtextextended(coalesce(t."employee_id"::text, '') COLLATE "C", 0 # (t."employee_id" IS NULL)::integer) # (t."id" IS NULL)::integer) # (t."first_day" IS NULL)::integer) # (t."days" IS NULL)::integer) # (t."reason" IS NULL)::integer) # (t."status" IS NULL)::integer) # (t."note" IS NULL)::integer) # (t."revision" IS NULL)::integer) FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(hash);
   ELSE
     _records := "switchbackfn_leave_requests".records_between(_link, _after, _upto);
     size := cardinality(_records);
@@ -1478,7 +1549,7 @@ CREATE FUNCTION switchbackfn_leave_requests.drift(_keys switchbackfn_leave_reque
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
         CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
         CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
@@ -1488,7 +1559,7 @@ BEGIN
 SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
-FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
 END $$;
 
@@ -1497,7 +1568,7 @@ CREATE FUNCTION switchbackfn_leave_requests.drift_between(_link integer, _after 
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
         CASE WHEN w._present THEN ROW(w."employee_id", w."id")::"switchbackfn_leave_requests".key ELSE ROW(h."employee_id", h."id")::"switchbackfn_leave_requests".key END AS key,
         CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
@@ -1508,10 +1579,10 @@ SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."firs
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t) h USING ("employee_id", "id")
+(SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
 END $$;
 
@@ -1519,7 +1590,7 @@ CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
     LANGUAGE sql STABLE
     RETURN 'SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END AS _record
 FROM (SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY[''public.leave_requests'']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY[''public.leave_requests'']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
 
 CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS void
@@ -1595,6 +1666,15 @@ BEGIN
   RETURN _bytes + 2000;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.ends_a_move(_trigger name, _table oid) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
+    AND concat(current_setting('switchback.updating_1038803020', true))
+        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -1614,9 +1694,9 @@ CREATE FUNCTION switchbackfn_leave_requests.enter_slices(_writing boolean, _slic
     LANGUAGE plpgsql
     AS $$
 DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227456, 1038803020);
   _open "switchbackmv_leave_requests".fences[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227456, 1038803020);
   IF _writing AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM FROM "switchbackmv_leave_requests".fences WHERE slice = ANY (_slices) FOR SHARE;
   END IF;
@@ -1667,7 +1747,7 @@ BEGIN
   IF "switchbackfn_leave_requests".facts_are_known() THEN
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".known;
   ELSE
-    RETURN QUERY SELECT * FROM unnest(("switchbackfn_leave_requests".read_facts()).facts)
+    RETURN QUERY SELECT f.* FROM "switchbackfn_leave_requests".read_facts() read, unnest(read.facts) f
       UNION ALL SELECT holder, kind, name, NULL, NULL, NULL, mark, 'record', NULL, NULL FROM "switchbackfn_leave_requests".circumstances;
   END IF;
 END $$;
@@ -1795,9 +1875,9 @@ CREATE FUNCTION switchbackfn_leave_requests.fitting(_keys switchbackfn_leave_req
 DECLARE
   _n integer := 0;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN (SELECT n FROM (SELECT row_number() OVER so_far AS n, sum(octet_length((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2)::text)) OVER so_far AS bytes
                          FROM unnest(_keys) k WINDOW so_far AS (ROWS UNBOUNDED PRECEDING)) running
           WHERE bytes > _bytes LIMIT 1);
@@ -1811,6 +1891,21 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
     END;
   END LOOP;
   RETURN CASE WHEN _bytes < 0 THEN _n END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.forget_added(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
+    WITH kept AS MATERIALIZED (
+      SELECT a.place, a.rows, (SELECT jsonb_agg(r) FROM jsonb_array_elements(a.rows) r
+                               WHERE "switchbackfn_leave_requests".has_record(ROW(k."k1", k."k2")) AND NOT "switchbackfn_leave_requests".lacks_row(r)) AS staying
+      FROM unnest(_keys) k, LATERAL (SELECT ctid AS place, rows FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) a),
+    thinned AS (
+      UPDATE "switchbackmv_leave_requests".added t SET rows = staying FROM kept WHERE t.ctid = place AND staying <> kept.rows)
+    DELETE FROM "switchbackmv_leave_requests".added WHERE ctid = ANY (ARRAY(SELECT place FROM kept WHERE staying IS NULL));
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.forget_unfenced(_link integer) RETURNS void
@@ -1904,24 +1999,30 @@ CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS bo
     AS $$
 DECLARE
   _xid bigint;
+  _lost boolean := false;
   _preparing boolean := false;
 BEGIN
-  IF NOT EXISTS (
+  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
+    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
+    -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
+    IF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+      _preparing := _preparing OR _xid < 0;
+    ELSIF _xid < 0 THEN
+      _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
+    ELSE
+      _lost := _lost OR "switchbackfn_leave_requests".is_lost(_xid);
+    END IF;
+  END LOOP;
+  IF NOT (_lost OR _preparing) THEN
+    RETURN false;
+  ELSIF NOT EXISTS (
     SELECT FROM "switchbackmv_leave_requests".fences f
     WHERE slice BETWEEN _link * 16 AND (_link + 1) * 16 - 1 AND authority AND NOT alone
       AND f.boot = (SELECT token FROM "switchback_leave_requests".boot WHERE started_at = pg_postmaster_start_time()))
   THEN
     RETURN false;
   END IF;
-  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
-    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
-    IF "switchbackfn_leave_requests".is_lost(_xid) THEN
-      RETURN true;
-    ELSIF _xid < 0 AND NOT _preparing THEN
-      _preparing := pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
-    END IF;
-  END LOOP;
-  RETURN CASE WHEN _preparing THEN "switchbackfn_leave_requests".has_prepared_orphan(_link) ELSE false END;
+  RETURN _lost OR "switchbackfn_leave_requests".has_prepared_orphan(_link);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_leave_requests.key) RETURNS boolean
@@ -1929,8 +2030,8 @@ CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_prepared_orphan(_link integer) RETURNS boolean
@@ -1946,8 +2047,8 @@ CREATE FUNCTION switchbackfn_leave_requests.has_record(k switchbackfn_leave_requ
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2);
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_referred_values(_name text) RETURNS boolean
@@ -2003,6 +2104,8 @@ BEGIN
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
       AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
+      AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
       AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
@@ -2037,24 +2140,24 @@ DECLARE
   _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
   _records "switchbackfn_leave_requests".record[];
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   _records := "switchbackfn_leave_requests".records_between(_link, _after, _upto);
   RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(key), NULL::bigint FROM "switchbackfn_leave_requests".drift_between(_link, _after, _upto, _records);
   RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(ROW(r."employee_id", r."id")::"switchbackfn_leave_requests".key), hashtextextended(ROW(r.*)::text, 0) FROM unnest(_records) r;
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
   RETURN QUERY SELECT "switchbackfn_leave_requests".parts_of(ROW(k.*)::"switchbackfn_leave_requests".key), NULL::bigint FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") )
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) k(k1, k2) WHERE (0 * 1 + 0 / 1)::integer = _link;
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") )
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) k(k1, k2) WHERE (0 * 1 + 0 / 1)::integer = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.have_roots(_keys switchbackfn_leave_requests.key[]) RETURNS boolean[]
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL FROM unnest(_keys) k);
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL FROM unnest(_keys) k);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hides_domain() RETURNS boolean
@@ -2096,7 +2199,9 @@ BEGIN
   IF _link IS NOT NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN
     IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = 'switchback_unsealed_1038803020') THEN
       -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-      IF "switchbackfn_leave_requests".is_port() AND NOT "switchbackfn_leave_requests".holds_gate() THEN
+      -- It also says so, which spares a look at every lock of the server's.
+      IF "switchbackfn_leave_requests".is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on'
+         AND NOT "switchbackfn_leave_requests".holds_gate() THEN
         _ignored := "switchbackfn_leave_requests".refuse_unsealed();
       END IF;
       EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', 'switchback_unsealed_1038803020', '"switchbackfn_leave_requests"');
@@ -2163,6 +2268,22 @@ BEGIN
     ELSE _value END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.if_parentless(_name text) RETURNS regclass
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".if_parentless_now(_name);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.if_parentless_now(_name text) RETURNS regclass
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'read committed'
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(_name)) THEN to_regclass(_name) END;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.in_slot(_link integer, _number integer) RETURNS bigint
     LANGUAGE sql
     AS $$
@@ -2201,6 +2322,17 @@ CREATE FUNCTION switchbackfn_leave_requests.is_mirror_at(_stamp bigint, _epoch b
     LANGUAGE sql IMMUTABLE
     RETURN ((_epoch = _stamp) AND (NOT _authority));
 
+CREATE FUNCTION switchbackfn_leave_requests.is_not_storing(_acting name) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    AS $$
+BEGIN
+  IF pg_catalog.current_setting('switchback.storing', true)
+     OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text THEN
+    RETURN NOT "switchbackfn_leave_requests".may_store(_acting);
+  END IF;
+  RETURN true;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2221,7 +2353,7 @@ CREATE FUNCTION switchbackfn_leave_requests.is_plain_as_planned() RETURNS boolea
     AS $$
 BEGIN
   RETURN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)));
+("switchbackfn_leave_requests".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)")));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_plain_now() RETURNS boolean
@@ -2321,6 +2453,16 @@ BEGIN
         AND (u.since IS NULL OR EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND age(t.xmin) <= age(u.since) OFFSET 0))));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.is_unseen_0(_table regclass) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+    AS $$
+BEGIN
+  IF _table OPERATOR(pg_catalog.=) "switchbackfn_leave_requests".if_parentless('public.leave_requests') AND pg_catalog.current_query() IS NOT NULL THEN
+    RETURN false;
+  END IF;
+  RETURN "switchbackfn_leave_requests".passes_statement_triggers(_table);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.is_verified(_link integer) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2389,7 +2531,9 @@ BEGIN
   _dropped := ARRAY(SELECT pg_catalog.concat_ws(' ', 'old 0', attrelid, attnum) FROM "switchback_leave_requests".state, unnest(tables) relation,
   LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
 ORDER BY attrelid, attnum);
-  FOR _sent IN SELECT key, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key) LOOP
+  FOR _sent IN
+    SELECT key, epoch, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key)
+  LOOP
     _kept := '[]';
     FOR _row IN SELECT "switchbackfn_leave_requests".without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
@@ -2399,7 +2543,8 @@ ORDER BY attrelid, attnum);
         INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
       END IF;
     END LOOP;
-    INSERT INTO "switchbackmv_leave_requests".added SELECT (_sent.key).*, _sent.counter, "switchbackfn_leave_requests".amendment(), _kept WHERE _kept <> '[]';
+    INSERT INTO "switchbackmv_leave_requests".added
+    SELECT (_sent.key).*, _sent.epoch, _sent.counter, "switchbackfn_leave_requests".amendment(), _kept WHERE _kept <> '[]';
   END LOOP;
 END $$;
 
@@ -2456,6 +2601,19 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.key_after(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _skip bigint) RETURNS switchbackfn_leave_requests.key
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.key_of(_parts text[]) RETURNS switchbackfn_leave_requests.key
     LANGUAGE sql STABLE
     AS $$
@@ -2479,12 +2637,12 @@ CREATE FUNCTION switchbackfn_leave_requests.keys_between(_after switchbackfn_lea
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" LIMIT _limit)) t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]));
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" LIMIT _limit)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" LIMIT _limit)) t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.keys_in_a_parcel(_parts text[]) RETURNS integer
@@ -2557,6 +2715,41 @@ CREATE FUNCTION switchbackfn_leave_requests.label_of(k switchbackfn_leave_reques
   SELECT array_to_string("switchbackfn_leave_requests".parts_of(k), '/')
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.lacks_row(_row jsonb) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _lacks boolean;
+BEGIN
+  EXECUTE (
+    SELECT CASE WHEN bool_and(attname IS NOT NULL) THEN format(
+      'SELECT NOT EXISTS (SELECT FROM %s t WHERE %s)', _row ->> 'relation',
+      string_agg(format('t.%I = %L::%s', key, value, format_type(atttypid, atttypmod)), ' AND ')) ELSE 'SELECT false' END
+    FROM jsonb_each_text(_row -> 'identity') LEFT JOIN pg_attribute ON attname = key AND attrelid = "switchbackfn_leave_requests".table_of(_row))
+  INTO _lacks;
+  RETURN _lacks;
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN false;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.land(_link integer, _parcel switchbackfn_leave_requests.parcel, OUT doubt text) RETURNS text
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -2614,24 +2807,25 @@ CREATE FUNCTION switchbackfn_leave_requests.land_deposited(_link integer) RETURN
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  _parcel "switchbackfn_leave_requests".parcel;
+  _parcel "switchbackfn_leave_requests".parcel := "switchbackfn_leave_requests".withdraw(_link);
 BEGIN
-  LOOP
-    DELETE FROM "switchbackmv_leave_requests".deposits
-    WHERE link = _link AND part = (SELECT part FROM "switchbackmv_leave_requests".deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
-    RETURNING size, stamps, keys, epochs, counters, records, unfit, units, sequences, settled INTO _parcel;
-    IF NOT FOUND THEN
-      RETURN NULL;
-    END IF;
-    -- One from before an amendment cannot be read. Its entries are still in the outbox.
-    EXIT WHEN (_parcel.stamps::bigint[])[16 + 1] = "switchbackfn_leave_requests".amendment();
-  END LOOP;
-  _parcel.stamps := array_fill(NULL::bigint, ARRAY[16]) || "switchbackfn_leave_requests".amendment()::bigint;
-  _ignored := "switchbackfn_leave_requests".land(_link, _parcel);
+  IF _parcel.size IS NULL THEN
+    RETURN NULL;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".land(_link, _parcel);
   _parcel.records := NULL;
   _parcel.unfit := NULL;
   RETURN _parcel;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.land_lone(_link integer, _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN _parcel.unfit OPERATOR(pg_catalog.=) '{}' AND "switchbackfn_leave_requests".land_own(
+    _link, (_parcel.epochs::bigint[])[1], (_parcel.counters::bigint[])[1], (_parcel.keys::pg_catalog.text[])[1],
+    (_parcel.records::pg_catalog.text[])[1], (_parcel.stamps::pg_catalog.text[])[16 OPERATOR(pg_catalog.+) 1],
+    _parcel.sequences);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.land_own(_link integer, _epoch bigint, _counter bigint, _key text, _written text, _amendment text, _sequences text) RETURNS boolean
@@ -2645,30 +2839,32 @@ DECLARE
   _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
                           set_config('switchback.landing_1038803020', 'on', true), set_config('lc_monetary', 'C', true));
 BEGIN
-  IF true OR _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() THEN
+  IF _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() THEN
     RETURN false;
   END IF;
   k := _key;
-  _ignored := "switchbackfn_leave_requests".lock_link(_link);
-  _ignored := set_config('lock_timeout', '1ms', true);
+  _ignored := concat(CASE WHEN NOT true THEN "switchbackfn_leave_requests".lock_link(_link) END, set_config('lock_timeout', '1ms', true));
 
   INSERT INTO "switchback_leave_requests".versions AS v
   SELECT k."k1", k."k2", _epoch, _counter, 0 FROM "switchbackfn_leave_requests".valid_fences f
   WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.link = _link AND "switchbackfn_leave_requests".is_mirror_at(_epoch, f.epoch, f.authority)
-    AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".horizons h WHERE h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND (_epoch, _counter) <= (h.epoch, h.counter))
-    AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+    AND CASE WHEN true THEN -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)")) AND _written IS NOT NULL AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".added) ELSE
+      NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".horizons h WHERE h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND (_epoch, _counter) <= (h.epoch, h.counter))
+      AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2) END
   ON CONFLICT (k1, k2) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter
-  WHERE "switchbackfn_leave_requests".is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter);
+  -- Only set_versions tells an index of a counter that is used again.
+  WHERE "switchbackfn_leave_requests".is_higher(excluded.epoch, excluded.counter, v.epoch, v.counter) AND v.counter <> excluded.counter;
   IF NOT FOUND THEN
     RETURN false;
   END IF;
-  _ignored := "switchbackfn_leave_requests".store_one(k, "switchbackfn_leave_requests".exact_record_of(_written));
-  _ignored := "switchbackfn_leave_requests".note_changed(_link, ARRAY[k]);
-  IF true THEN
-    _ignored := "switchbackfn_leave_requests".note_sequences(_link, _sequences::bigint[]);
-  END IF;
-  _ignored := -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
-CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
+  _ignored := concat(
+    "switchbackfn_leave_requests".store_one(k, "switchbackfn_leave_requests".exact_record_of(_written)), "switchbackfn_leave_requests".note_changed(_link, ARRAY[k]),
+    CASE WHEN NOT true THEN NULL
+         WHEN true THEN "switchbackfn_leave_requests".note_sequences_ahead(_link, _sequences::bigint[])
+         ELSE "switchbackfn_leave_requests".note_sequences(_link, _sequences::bigint[]) END,
+    -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
   RETURN true;
 EXCEPTION WHEN OTHERS THEN
   RETURN false;
@@ -2676,54 +2872,26 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS switchbackfn_leave_requests.refusal
     LANGUAGE plpgsql
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    SET lc_monetary TO 'C'
-    SET lock_timeout TO '500ms'
     AS $$
 DECLARE
-  _cut integer := position('\x00'::bytea IN _sealed);
-  _parcel "switchbackfn_leave_requests".parcel := convert_from(substr(_sealed, 1, _cut - 1), getdatabaseencoding())::"switchbackfn_leave_requests".parcel;
-  _steps "switchbackfn_leave_requests".step[] := nullif(convert_from(substr(_sealed, _cut + 1), getdatabaseencoding()), '');
-  _ignored text := "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]);
-  _items "switchbackfn_leave_requests".item[] := "switchbackfn_leave_requests".unpack(_parcel);
+  _cut integer := position(pg_catalog.decode('00', 'hex') IN _sealed);
+  _parcel "switchbackfn_leave_requests".parcel := pg_catalog.convert_from(
+    substring(_sealed FROM 0 FOR _cut), pg_catalog.getdatabaseencoding())::"switchbackfn_leave_requests".parcel;
+  _steps pg_catalog.text := pg_catalog.convert_from(
+    substring(_sealed FROM _cut OPERATOR(pg_catalog.+) 1), pg_catalog.getdatabaseencoding());
   _refusal "switchbackfn_leave_requests".refusal;
+  _ignored pg_catalog.text;
 BEGIN
-  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -1) END) THEN
-    IF EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables()) THEN
-      RETURN ROW('54000', format(
-        'a trigger that stays in the old store must see each statement, and until contract one'
-        ' transaction''s may write %s in all, counting 2 kB for each; split it up',
-        pg_size_pretty(8388608::bigint)))::"switchbackfn_leave_requests".refusal;
+  IF (CASE WHEN _parcel.units IS NULL THEN "switchbackfn_leave_requests".land_lone(_link, _parcel) END) IS NOT TRUE THEN
+    _refusal := "switchbackfn_leave_requests".store_sealed(_link, _parcel, _steps);
+    IF _refusal.reason IS NOT NULL THEN
+      RETURN _refusal;
     END IF;
   END IF;
-  -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
-  _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
-                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
-  IF _refusal.reason IS NOT NULL THEN
-    RETURN _refusal;
-  END IF;
-  _ignored := "switchbackfn_leave_requests".keep_added(_parcel, _items);
-  IF true THEN
-    _ignored := "switchbackfn_leave_requests".note_sequences_ahead(_link, _parcel.sequences::bigint[]);
-  END IF;
+  _ignored := pg_catalog.set_config('lock_timeout', '500ms', true);
   INSERT INTO "switchbackmv_leave_requests".decisions
-  VALUES (_link, _run, _xid, currval('"switchbackmv_leave_requests".places'), coalesce(current_setting('switchback.reached', true), '') <> '')
+  VALUES (_link, _run, _xid, pg_catalog.currval('"switchbackmv_leave_requests".places'),
+          (pg_catalog.current_setting('switchback.reached', true) OPERATOR(pg_catalog.<>) '') IS TRUE)
   ON CONFLICT DO NOTHING;
   IF NOT FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the transaction has been given up';
@@ -2731,6 +2899,13 @@ BEGIN
   _ignored := -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.latch() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = 0 AND contypid = to_regtype('"switchbacksql_leave_requests"' || '.latch'));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.least_epoch() RETURNS bigint
@@ -2801,6 +2976,27 @@ ORDER BY attrelid, attnum)) r, (
   RETURN _undoing;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.links_with_entries() RETURNS SETOF integer
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _most CONSTANT integer := 1000;
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _oldest xid8 := coalesce(nullif(current_setting('switchback.oldest_poster_1038803020', true), ''), '0');
+  _links integer[];
+BEGIN
+  SELECT array_agg(link), set_config('switchback.oldest_poster_1038803020', least(min(poster), pg_snapshot_xmin(pg_current_snapshot()))::text, false)
+  INTO _links, _ignored
+  FROM (SELECT link, poster FROM "switchbackmv_leave_requests".outbox WHERE poster >= _oldest ORDER BY poster LIMIT _most) e;
+  IF _links IS NOT NULL THEN
+    RETURN QUERY SELECT link FROM "switchbackmv_leave_requests".links WHERE cardinality(_links) = _most OR link = ANY (_links) ORDER BY 1;
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer, _link integer DEFAULT NULL::integer, _largest integer DEFAULT NULL::integer) RETURNS SETOF switchbackfn_leave_requests.result
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -2832,7 +3028,7 @@ DECLARE
   _result "switchbackfn_leave_requests".result;
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
     _ignored := "switchbackfn_leave_requests".require_confirmed(NULL);
   END IF;
@@ -2853,8 +3049,8 @@ BEGIN
     END IF;
     FOREACH _key IN ARRAY _keys LOOP
       SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0), to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0), to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text, "switchbackfn_leave_requests".parts_of(_key)
       INTO _result
       FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
@@ -2954,13 +3150,13 @@ DECLARE
   _skip bigint := _size;
   _upto "switchbackfn_leave_requests".key;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   _upto := (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
-UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
+(SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)
+UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
   ends := "switchbackfn_leave_requests".parts_of(_upto);
   SELECT count(*), NULL, array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO parcel
   FROM (SELECT * FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) UNION SELECT k1, k2 FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
@@ -3059,19 +3255,19 @@ CREATE FUNCTION switchbackfn_leave_requests.load_old(_keys switchbackfn_leave_re
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
   IF false AND cardinality(_keys) = 1 THEN
     DECLARE
       k "switchbackfn_leave_requests".key := _keys[1];
     BEGIN
       RETURN ARRAY(SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) WHERE true);
     END;
   END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) FROM unnest(_keys) k WHERE true);
 END $$;
 
@@ -3140,7 +3336,7 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_partitioned_root(k switchbackfn
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+  PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
   RETURN FOUND;
 END $$;
 
@@ -3148,7 +3344,7 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_roots(_keys switchbackfn_leave_
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE) locked;
+  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE) locked;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_roots_first(_keys switchbackfn_leave_requests.key[]) RETURNS void
@@ -3177,11 +3373,11 @@ DECLARE
 BEGIN
   IF ARRAY['employee_id', 'id']::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass('public.leave_requests')) THEN
     FOREACH k IN ARRAY _keys LOOP
-      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE SKIP LOCKED;
+      PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE SKIP LOCKED;
       CONTINUE WHEN FOUND;
-      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR SHARE SKIP LOCKED;
+      PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR SHARE SKIP LOCKED;
       CONTINUE WHEN FOUND;
-      PERFORM FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE;
+      PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE;
     END LOOP;
   END IF;
 END $$;
@@ -3210,7 +3406,7 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_tables() RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  LOCK TABLE "switchbackfn_leave_requests".migration_in_progress_0 IN ACCESS SHARE MODE;
+  LOCK TABLE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IN ACCESS SHARE MODE;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_writers(_wait_ms integer) RETURNS void
@@ -3667,6 +3863,10 @@ DECLARE
   _is_batch boolean := current_setting('switchback.writer_1038803020', true) IS NOT DISTINCT FROM 'routed';
   -- A batch is bounded by its reply.
   _most bigint := CASE WHEN _is_batch THEN 16777216 ELSE 8388608 END;
+  _is_empty boolean := _so_far.step IS NULL;
+  _read record;
+  _written text;
+  _bytes bigint;
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
@@ -3678,18 +3878,29 @@ BEGIN
   END IF;
   IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
     _so_far.step := _so_far.step + 1;
+    -- Otherwise end_step may have put a record off until this one.
+    _is_empty := true;
     IF _so_far.bytes > _most THEN
       INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -1, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
-  IF _so_far.bytes <= _most OR _rekeyed THEN
+  -- The usual statement writes one record, which then needs one insert.
+  IF _is_empty AND _ends AND cardinality(_keys) = 1 AND _so_far.bytes <= _most THEN
+    _read := "switchbackfn_leave_requests".read_out(_keys);
+    _written := _read._records[1];
+    _bytes := CASE WHEN _read._unfit = '{}' THEN _so_far.bytes + 100 + coalesce(octet_length(_written), 0) END;
+  END IF;
+  IF _bytes <= _most THEN
+    INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
+    _so_far.bytes := _bytes + 2000;
+  ELSIF _so_far.bytes <= _most OR _rekeyed THEN
     INSERT INTO "switchbackfn_leave_requests".steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
     ON CONFLICT (xid, step, k1, k2) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
+    IF _so_far.bytes <= _most AND _ends THEN
+      _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _so_far.bytes, _most);
+    END IF;
   END IF;
-  IF _so_far.bytes <= _most AND _ends THEN
-    _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _so_far.bytes, _most);
-  END IF;
-  PERFORM set_config('switchback.progress_1038803020', ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+  _written := set_config('switchback.progress_1038803020', ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_unconfirmed(_parts text[], _since xid) RETURNS void
@@ -3889,7 +4100,7 @@ BEGIN
   IF NOT "switchback_leave_requests".is_at_home('none') THEN
     PERFORM "switchbackfn_leave_requests".make_home(coalesce(_left, ''));
   END IF;
-  PERFORM "switchbackfn_leave_requests".turn_gate();
+  PERFORM "switchbackfn_leave_requests".turn_gate(true);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.noticed_deletes() RETURNS numeric
@@ -4181,7 +4392,7 @@ DECLARE
   _read record;
   _written text;
 BEGIN
-  IF pg_column_size(_record) > 32768 OR ("switchbackfn_leave_requests".has_added_columns() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN
+  IF pg_column_size(_record) > 32768 OR ("switchbackfn_leave_requests".has_added_columns() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN
     RETURN NULL;
   END IF;
   IF _is_its_row IS NOT TRUE THEN
@@ -4232,6 +4443,71 @@ CREATE FUNCTION switchbackfn_leave_requests.pack_to_reconcile(_link integer, _ep
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   RETURN "switchbackfn_leave_requests".pack_keys(_link, _parts);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values boolean[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], _values, NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values bytea[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], _values, NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values date[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], _values, NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values double precision[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], _values, NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values bigint[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(_values, NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values numeric[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], _values, NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values text[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], _values)::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values timestamp without time zone[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], _values, NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values timestamp with time zone[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], _values, NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.packed(_values uuid[]) RETURNS bytea
+    LANGUAGE sql STABLE
+    RETURN record_send(ROW(NULL::bigint[], NULL::boolean[], NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], _values, NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
+
+CREATE FUNCTION switchbackfn_leave_requests.parcel_of_chunk(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, OUT parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
+BEGIN
+  IF cardinality(_stamps) = 16 THEN
+    SELECT 0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter)
+    INTO parcel FROM unnest("switchbackfn_leave_requests".versions_between(_link, _after, _upto)) WHERE epoch > 0;
+    parcel.unfit := "switchbackfn_leave_requests".added_between(_link, _after, _upto);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parcel_of_own(k switchbackfn_leave_requests.key, _epoch bigint, _counter bigint, _own text[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STRICT
+    AS $$
+DECLARE
+  _stamps bigint[] := array_fill(NULL::bigint, ARRAY[16]) || _own[3]::bigint;
+BEGIN
+  _stamps[((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer % 16 + 1] := _epoch;
+  RETURN ROW(1, _stamps, ARRAY[_own[1]], ARRAY[_epoch], ARRAY[_counter], ARRAY[_own[2]], '{}', NULL, _own[4], NULL)
+    ::"switchbackfn_leave_requests".parcel;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.parcelful(_keys switchbackfn_leave_requests.key[]) RETURNS integer
@@ -4378,6 +4654,144 @@ CREATE FUNCTION switchbackfn_leave_requests.place_of_mark(_link integer, _readmi
     AND _amendment = "switchbackfn_leave_requests".amendment()
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.plain_chunk_end(_after switchbackfn_leave_requests.key, _range_end text[], _size integer, _room bigint) RETURNS text[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_range_end);
+  _wanted bigint := _size::bigint * 1;
+  _taken bigint := 0;
+  _used bigint := 0;
+  _step bigint := least(_wanted, 64);
+  _next "switchbackfn_leave_requests".key;
+  _bytes bigint;
+BEGIN
+  WHILE _step > 0 LOOP
+    _next := "switchbackfn_leave_requests".key_after(_after, _upto, _step - 1);
+    _bytes := "switchbackfn_leave_requests".bytes_between(_after, CASE WHEN _next.k1 IS NULL THEN _upto ELSE _next END);
+    IF _used + _bytes > _room AND _taken + _step > 1 THEN
+      _step := CASE WHEN _used > _room / 2 THEN 0 ELSE _step / 2 END;
+    ELSIF _next.k1 IS NULL THEN
+      RETURN _range_end;
+    ELSE
+      _after := _next;
+      _taken := _taken + _step;
+      _used := _used + _bytes;
+      EXIT WHEN _used > _room * 3 / 4;
+      _step := least(_wanted - _taken, (_room * 7 / 8 - _used) * _taken / greatest(_used, 1));
+    END IF;
+  END LOOP;
+  RETURN "switchbackfn_leave_requests".parts_of(_after);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.plain_digests(_links integer[], _from text[], _range_end text[], _size integer) RETURNS TABLE(ends text[], size integer, digest bigint)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    SET enable_sort TO 'off'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _ends text[] := _range_end;
+BEGIN
+  IF _size > 0 THEN
+    _ends := "switchbackfn_leave_requests".plain_chunk_end(_after, _range_end, _size, 16 * 2097152);
+  END IF;
+  RETURN QUERY
+    WITH d AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".table_digests(_links, _after, "switchbackfn_leave_requests".key_of(_ends)))
+    SELECT _ends, own.* FROM unnest(_links) l, LATERAL (
+      SELECT coalesce(sum(d.records), 0)::integer,
+             CASE WHEN count(d.total) = count(*) THEN hashtextextended(concat(sum(d.total)) COLLATE "C", 0) END
+      FROM d WHERE d.link = l) own;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.plain_form() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN CASE WHEN (getdatabaseencoding() = 'UTF8'::name) THEN '1852e12a-e10d-3915-9fb6-8d469eb2c0b1'::text ELSE NULL::text END;
+
+CREATE FUNCTION switchbackfn_leave_requests.plain_out(_links integer[], _from text[], _range_end text[], _size integer) RETURNS TABLE(link integer, packed bytea, ends text[], parcel switchbackfn_leave_requests.parcel)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    SET enable_sort TO 'off'
+    AS $$
+#variable_conflict use_column
+<<given>>
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _wanted integer[] := _links;
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _ends text[] := "switchbackfn_leave_requests".plain_chunk_end(
+    _after, _range_end, _size, 2097152::bigint * 1 / cardinality(_links));
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _counts integer[];
+  _records integer;
+  _bytes bigint := 0;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  FOR link, _records, packed IN
+SELECT a.link, c.* FROM (SELECT 0 AS link, count(*) AS records, array_agg(t."days"::bigint) AS c0, array_agg(t."employee_id"::bigint) AS c1, array_agg(t."first_day"::date) AS c2, array_agg(t."id"::bigint) AS c3, array_agg(t."note"::text) AS c4, array_agg(t."reason"::text) AS c5, array_agg(t."revision"::bigint) AS c6, array_agg(t."status"::text) AS c7
+FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))) t HAVING count(*) > 0) a, LATERAL (VALUES (a.records, "switchbackfn_leave_requests".packed(ARRAY['']::text[])), (0, "switchbackfn_leave_requests".packed(a.c0)), (0, "switchbackfn_leave_requests".packed(a.c1)), (0, "switchbackfn_leave_requests".packed(a.c2)), (0, "switchbackfn_leave_requests".packed(a.c3)), (0, "switchbackfn_leave_requests".packed(a.c4)), (0, "switchbackfn_leave_requests".packed(a.c5)), (0, "switchbackfn_leave_requests".packed(a.c6)), (0, "switchbackfn_leave_requests".packed(a.c7))) c
+  LOOP
+    _counts[link] := coalesce(_counts[link], 0) + _records;
+    _bytes := _bytes + octet_length(packed);
+    IF _bytes > 3145728 THEN
+      RAISE program_limit_exceeded;
+    END IF;
+    RETURN NEXT;
+  END LOOP;
+  packed := NULL;
+  ends := _ends;
+  FOREACH link IN ARRAY _links LOOP
+    parcel := "switchbackfn_leave_requests".parcel_of_chunk(link, _after, _upto);
+    CONTINUE WHEN parcel.stamps IS NULL;
+    parcel.size := coalesce(_counts[link], 0);
+    parcel.records := "switchbackfn_leave_requests".plain_form();
+    RETURN NEXT;
+  END LOOP;
+EXCEPTION WHEN program_limit_exceeded THEN
+  RAISE data_exception USING MESSAGE = 'switchback: the chunk is larger than it seemed, and will go as records';
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.populate(_base anyelement, _fields jsonb) RETURNS anyelement
     LANGUAGE sql
     AS $$
@@ -4400,7 +4814,9 @@ CREATE FUNCTION switchbackfn_leave_requests.post(_keys switchbackfn_leave_reques
 BEGIN
   IF _keys = '{}' THEN
     RETURN;
-  ELSIF NOT true THEN
+  END IF;
+  PERFORM "switchbackfn_leave_requests".forget_added(_keys);
+  IF NOT true THEN
     PERFORM "switchbackfn_leave_requests".hold_written(_keys);
     IF current_setting('switchback.writer_1038803020', true) = 'routed' AND current_setting('switchback.written_link_1038803020', true) <> '' THEN
       PERFORM "switchbackfn_leave_requests".note_step(_keys, false, true, NULL);
@@ -4450,41 +4866,48 @@ CREATE FUNCTION switchbackfn_leave_requests.put(_keys switchbackfn_leave_request
 #variable_conflict use_column
 DECLARE
   _step record;
-  _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
-  _deletes numeric := CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END;
+  _rekeyed boolean := false;
+  _mapped boolean;
+  _deletes numeric;
+  _tied regclass[] := ARRAY['public.leave_requests']::text[]::regclass[];
   _ignored text;
 BEGIN
+  _tied := CASE WHEN "switchbackfn_leave_requests".ties(_tied) <> '{}' THEN _tied END;
+  IF _steps IS NOT NULL THEN
+    SELECT bool_or(rekeyed), bool_or(step = -2) INTO _rekeyed, _mapped FROM unnest(_steps);
+    _deletes := CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END;
+  END IF;
   SET CONSTRAINTS ALL DEFERRED;
   _ignored := set_config('switchback.keys_being_put_1038803020', _keys::text, true);
-  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -2) END) THEN
-    _ignored := "switchbackfn_leave_requests".store_mapped_steps(_steps);
-    _steps := NULL;
+  IF _mapped THEN
+    _ignored := "switchbackfn_leave_requests".store_mapped_steps(_steps, _tied);
+  ELSIF _steps IS NOT NULL THEN
+    FOR _step IN
+      SELECT array_agg(key) AS keys, array_agg("switchbackfn_leave_requests".record_of(record)) AS records, bool_or(rekeyed) AS rekeyed
+      FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step
+    LOOP
+      _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
+      _ignored := "switchbackfn_leave_requests".store_watched(_step.keys, _step.records, _replace,
+        CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END, _tied);
+    END LOOP;
   END IF;
-  FOR _step IN SELECT array_agg(key) AS keys, array_agg("switchbackfn_leave_requests".record_of(record)) AS records,
-    bool_or(rekeyed) AS rekeyed
-               FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
-    _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
-    PERFORM "switchbackfn_leave_requests".store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
-  END LOOP;
   -- A row of a table that the old store lacks may have another key here.
   _ignored := set_config('switchback.updated_1038803020', CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND false THEN 'rows' ELSE '' END, true);
-  PERFORM "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  _ignored := "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END, _tied);
   _ignored := set_config('switchback.updated_1038803020', '', true);
   IF (CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
   _ignored := set_config('switchback.keys_being_put_1038803020', '', true);
-  PERFORM "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
+  _ignored := "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.put_added(_row jsonb, _overwrites boolean) RETURNS boolean
     LANGUAGE plpgsql
     AS $_$
 DECLARE
-  _table regclass := (SELECT to_regclass(relation) FROM "switchbackfn_leave_requests".record_keys WHERE relation = _row ->> 'relation'
-                        -- Nothing tells which of several equal rows had a value, so those are only saved.
-                        AND relation <> ALL (ARRAY[]::text[]));
+  _table regclass := "switchbackfn_leave_requests".table_of(_row);
   _known boolean;
   _assignments text;
   _same_row text;
@@ -4507,21 +4930,18 @@ BEGIN
     'CASE WHEN coalesce(t.%I::text = (%s)::%s::text, t.%1$I::text IS NULL) THEN %4$s ELSE t.%1$I END',
     key, unset, format_type(atttypid, atttypmod), given) END) w(wanted);
   IF _known THEN
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
     EXECUTE format('UPDATE %s t SET %s WHERE %s AND (%s)', _table, _assignments, _same_row, _differs);
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
   RETURN _known;
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR generated_always THEN
@@ -4671,7 +5091,7 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
   _fences bigint[] := "switchbackfn_leave_requests".epochs();
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
     _ignored := "switchbackfn_leave_requests".require_confirmed(_keys);
   END IF;
@@ -4679,8 +5099,8 @@ BEGIN
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
     FROM (SELECT k.n, k.asked IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority) AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END) AS epoch, v.counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END) AS epoch, v.counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, k2, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
@@ -4993,9 +5413,9 @@ DECLARE
   _fence bigint;
 BEGIN
   SELECT f.epoch, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0),
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0),
          to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text, f.mark, EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0)
   INTO _fence, _answer.epoch, _answer.counter, _answer.record, _answer.mark, _answer.unsettled
   FROM (-- For one_record.sql.
@@ -5160,12 +5580,12 @@ CREATE FUNCTION switchbackfn_leave_requests.records_between(_link integer, _afte
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
-UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link));
+(SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
+UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.references_to(_name text, _own text[]) RETURNS TABLE(name name, child regclass, columns text[], to_primary_key boolean, acts boolean, referred text)
@@ -5235,6 +5655,15 @@ CREATE FUNCTION switchbackfn_leave_requests.rejected(_items switchbackfn_leave_r
   SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.relations_of(_tables regclass[]) RETURNS oid[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _parts oid[] := _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole));
+BEGIN
+  RETURN _parts || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_parts));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.release_slot(_link integer, _run bigint, _xid bigint, _number integer, _rolled_forward boolean) RETURNS void
     LANGUAGE plpgsql
     SET lock_timeout TO '500ms'
@@ -5255,7 +5684,11 @@ CREATE FUNCTION switchbackfn_leave_requests.requested(k switchbackfn_leave_reque
 DECLARE
   _record "switchbackfn_leave_requests".record;
 BEGIN
--- From _current and _body to _record, which may be another name for _current.
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF _current."employee_id" IS NULL AND _body ?& ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] AND _body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] = '{}' AND NOT (false) THEN
+  _record := jsonb_populate_record(_current, _body);
+ELSE
 DECLARE
   _implied jsonb;
   _elements jsonb;
@@ -5292,10 +5725,11 @@ BEGIN
   END IF;
   _record := jsonb_populate_record(_current, _body);
 
-  IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
 END;
+END IF;
+IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
   RETURN _record;
 END $_$;
 
@@ -5378,7 +5812,7 @@ DECLARE
   _g "switchbackfn_leave_requests".record;
   _r "switchbackfn_leave_requests".record;
   _knotted boolean := (SELECT NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND "switchbackfn_leave_requests".knotted() IS NOT NULL);
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND "switchbackfn_leave_requests".knotted() IS NOT NULL);
 BEGIN
   FOR _i IN 1 .. cardinality(_keys) LOOP
     _g := _given[_i];
@@ -5561,6 +5995,18 @@ BEGIN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: from cutover until contract a group''s schema may not change, since a rollback would lose that',
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_unbarred(_holder text, _name text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _why text := (SELECT why FROM "switchbackfn_leave_requests".barred_actions WHERE (holder, name) = (_holder, _name));
+BEGIN
+  IF _why IS NOT NULL THEN
+    RAISE feature_not_supported USING MESSAGE = 'switchback: ' || _why,
+      HINT = 'Change those rows first, or write this after switchback contract or rollback.';
   END IF;
 END $$;
 
@@ -5759,33 +6205,33 @@ DECLARE
 BEGIN
 
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -5801,7 +6247,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     IF true AND TG_OP <> 'DELETE' THEN
       IF _wrote_much IS NULL THEN
         _wrote_much := (SELECT CASE WHEN true THEN max(pg_column_size(t.*)) ELSE sum(pg_column_size(t.*)) END
-                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t) > 65536;
+                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t) > 65536;
       END IF;
       IF _wrote_much OR NOT true THEN
         _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
@@ -5809,10 +6255,10 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
     IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
       DECLARE
-        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
+        _rekeyed boolean := TG_LEVEL = 'ROW' AND "switchbackfn_leave_requests".ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
-          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t);
+          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t);
         END IF;
         _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
                                       "switchbackfn_leave_requests".this_statement(_batches));
@@ -5906,7 +6352,7 @@ BEGIN
   SELECT "switchbackfn_leave_requests".label_of(ROW(k.*)::"switchbackfn_leave_requests".key), jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2)) FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.seal(_gaps bigint, _lone text, OUT link integer, OUT run bigint, OUT xid bigint, OUT stamps text, OUT prepare_as text, OUT parcel bytea) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.seal(_gaps bigint, _lone text) RETURNS switchbackfn_leave_requests.sealing
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -5940,41 +6386,67 @@ DECLARE
 BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::"switchbackfn_leave_requests".key];
-    seal.link := current_setting('switchback.written_link_1038803020');
+    _links := ARRAY[current_setting('switchback.written_link_1038803020')::integer];
     _sealer := _own;
-  ELSIF "switchbackfn_leave_requests".has_written() THEN
+  ELSIF _own IS NOT NULL THEN
     WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
     SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
            array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0), min(sealer),
            array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
              FILTER (WHERE ended OR rekeyed OR step < 0)
     INTO _keys, _links, _sealer, _steps FROM taken k;
-    seal.link := _links[1];
-    _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
-                       "switchbackfn_leave_requests".require_portable(_keys), "switchbackfn_leave_requests".close_guard());
-  ELSE
+  END IF;
+  IF _keys IS NULL THEN
     _ignored := "switchbackfn_leave_requests".require_current(_gaps);
-    RETURN;
+    RETURN NULL;
+  ELSIF coalesce(_lone, '') = '' THEN
+    -- To measure a few records is to read them, so those are measured once they are packed.
+    _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
+                       CASE WHEN cardinality(_keys) > 16 THEN "switchbackfn_leave_requests".require_portable(_keys) END,
+                       "switchbackfn_leave_requests".close_guard());
   END IF;
   _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
   _prepares := "switchbackfn_leave_requests".must_prepare(_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't');
-  _packed := "switchbackfn_leave_requests".pack(seal.link, _keys,
+  _packed := "switchbackfn_leave_requests".pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
-  parcel := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
-            || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
-  stamps := array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0');
-  run := (SELECT admitted_at FROM "switchbackmv_leave_requests".links l WHERE l.link = seal.link);
+  _ignored := CASE WHEN octet_length(_packed.records) > 16777216 THEN "switchbackfn_leave_requests".require_portable(_keys) END;
   -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
-  seal.xid := _own + (_sealer - _own & 4294967295);
-  prepare_as := CASE WHEN _prepares THEN "switchbackfn_leave_requests".prepared_name(seal.link, run, seal.xid) END;
-  _ignored := concat(
-    "switchbackfn_leave_requests".note_changed(seal.link, _keys),
+  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _own + (_sealer - _own & 4294967295), _prepares, _gaps);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.seal_held() RETURNS switchbackfn_leave_requests.sealing
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _gaps bigint := pg_catalog.current_setting('switchback.held_1038803020');
+  _packed pg_catalog.text := pg_catalog.current_setting('switchback.packed_1038803020', true);
+BEGIN
+  RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
+    THEN "switchbackfn_leave_requests".seal_packed(pg_catalog.current_setting('switchback.written_link_1038803020')::integer, _packed::"switchbackfn_leave_requests".parcel, NULL,
+                             pg_catalog.pg_current_xact_id()::pg_catalog.text::bigint, false, _gaps)
+    ELSE "switchbackfn_leave_requests".seal(_gaps, pg_catalog.current_setting('switchback.lone_1038803020', true)) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _xid bigint, _prepares boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _run bigint := (SELECT admitted_at FROM "switchbackmv_leave_requests".links WHERE link = _link);
+  _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
+                   || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  _sealed "switchbackfn_leave_requests".sealing := ROW(_link, _run, _xid, array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0'),
+                                CASE WHEN _prepares THEN "switchbackfn_leave_requests".prepared_name(_link, _run, _xid) END, _parcel);
+  _ignored text := concat(
+    "switchbackfn_leave_requests".note_changed(_link, _packed.keys::"switchbackfn_leave_requests".key[]), -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END,
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout',
-               (4000 + cardinality(_keys) + 2 * coalesce(cardinality(_steps), 0)
-                + length(parcel) / 2000)::text, true),
-    "switchbackfn_leave_requests".take_slot(seal.link, CASE WHEN _prepares THEN -seal.xid ELSE seal.xid END, _gaps));
+               (4000 + _packed.size + 2 * coalesce(cardinality(_steps), 0)
+                + length(_parcel) / 2000)::text, true),
+    "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
+BEGIN
+  RETURN _sealed;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.sees_all_rows(_names text[]) RETURNS boolean
@@ -6146,6 +6618,12 @@ BEGIN
   RETURN CASE WHEN (SELECT settled FROM "switchbackfn_leave_requests".summary()) THEN '' ELSE 'unsettled' END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.show_enums() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    AS $$
+BEGIN  END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.skips_only_redundant_updates(_name text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -6160,8 +6638,17 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.slot(_link integer, _number integer) RETURNS regclass
     LANGUAGE sql STABLE
     AS $$
-  SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', _link, '_', _number))
+  SELECT ("switchbackfn_leave_requests".slots() #>> ARRAY[_link::text, _number::text])::oid::regclass
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.slots() RETURNS jsonb
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN (SELECT jsonb_object_agg(link, ARRAY(
+            SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', link, '_', n))::oid FROM generate_series(0, 64) n))
+          FROM unnest(ARRAY[0]) link);
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.spellings() RETURNS TABLE(relation regclass, name name, type regtype, type_name text, default_value text)
     LANGUAGE plpgsql STABLE
@@ -6176,6 +6663,20 @@ BEGIN
     FROM unnest(ARRAY['public.leave_requests']::text[]) listed JOIN pg_attribute ON attrelid = to_regclass(listed) AND attnum > 0 AND NOT attisdropped JOIN pg_type t ON t.oid = atttypid;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.spots_read() RETURNS switchbackfn_leave_requests.spot[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF current_setting('transaction_isolation') <> 'serializable' OR current_setting('transaction_read_only')::boolean THEN
+    RETURN NULL;
+  END IF;
+  -- Those of the session's earlier transactions may still be there.
+  RETURN ARRAY(
+    WITH own AS (SELECT * FROM pg_lock_status() WHERE pid = pg_backend_pid())
+    SELECT ROW(relation, page, tuple)::"switchbackfn_leave_requests".spot FROM own
+    WHERE mode = 'SIReadLock' AND virtualtransaction IN (SELECT virtualtransaction FROM own WHERE mode <> 'SIReadLock'));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.stamp_of(_link integer) RETURNS bigint
     LANGUAGE sql STABLE
     AS $$
@@ -6186,6 +6687,8 @@ CREATE FUNCTION switchbackfn_leave_requests.standing_for_port() RETURNS jsonb
     LANGUAGE plpgsql
     AS $$
 DECLARE
+  -- Read first, as the gate is.
+  _latch text := "switchbackfn_leave_requests".latch();
   _gaps bigint := 0;
   _pass_digest text;
 BEGIN
@@ -6198,7 +6701,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', true, 'gaps', _gaps,
-                              'pass_digest', _pass_digest, 'links', jsonb_agg(l))
+                              'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".valid_fences GROUP BY link) l);
 END $$;
@@ -6231,6 +6734,40 @@ BEGIN
   RETURN _stored;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.store_before_amending() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _link integer := (SELECT min(link) FROM "switchbackmv_leave_requests".deposits);
+  _parcel "switchbackfn_leave_requests".parcel := "switchbackfn_leave_requests".withdraw(_link);
+BEGIN
+  IF _parcel.size IS NOT NULL THEN
+    PERFORM pg_advisory_xact_lock_shared(1398227460, 1038803020), set_config('switchback.landing_1038803020', 'on', true), "switchbackfn_leave_requests".lock_link(_link);
+    PERFORM "switchbackfn_leave_requests".store_newer(_link, _parcel), "switchbackfn_leave_requests".note_reaches(_parcel);
+    PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]) WHERE true;
+  END IF;
+  RETURN _link IS NOT NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.store_exactly(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -6248,7 +6785,7 @@ BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
          array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
   INTO _gone0, _changed0, _columns0, _added0
   FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
@@ -6260,29 +6797,28 @@ BEGIN
 SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
-FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
     IF (CASE current_setting('switchback.updated_1038803020', true) WHEN 'keys' THEN _gone0 IS NOT NULL OR _changed0 IS NOT NULL
                                                WHEN 'rows' THEN _gone0 IS NOT NULL AND _added0 IS NOT NULL END) THEN
       -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
-      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
+      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
         WHEN false OR current_setting('switchback.updated_1038803020') = 'keys' OR EXISTS (
-          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests".migration_in_progress_0 t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
+          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
           WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'id']::text[])) THEN _changed0 END);
     END IF;
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -6293,13 +6829,13 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
 
     END IF;
@@ -6311,11 +6847,11 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
@@ -6323,7 +6859,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
           FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 'r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -6343,58 +6880,54 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         END IF;
       END;
     END LOOP;
-    _reached := true;
-    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
-                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
-    ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_leave_requests".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_leave_requests".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
                                          ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+          INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
         END;
       ELSE
-        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision" FROM unnest(_added0) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -6414,7 +6947,7 @@ DECLARE
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW("employee_id", "id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
                      FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
 -- be a nested loop, whatever the planner guessed about the sizes.
 (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM (SELECT (_record).*) r WHERE r."employee_id" IS NOT NULL)
@@ -6422,7 +6955,7 @@ SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."firs
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
     -- This spares what follows a statement each.
     _seen_plain := _difference._columns IS NULL;
@@ -6440,22 +6973,21 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
     IF (CASE current_setting('switchback.updated_1038803020', true) WHEN 'keys' THEN _gone0 IS NOT NULL OR _changed0 IS NOT NULL
                                                WHEN 'rows' THEN _gone0 IS NOT NULL AND _added0 IS NOT NULL END) THEN
       -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
-      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
+      PERFORM "switchbackfn_leave_requests".require_unreferred('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")', ARRAY['public.leave_requests']::text[], _gone0, CASE
         WHEN false OR current_setting('switchback.updated_1038803020') = 'keys' OR EXISTS (
-          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests".migration_in_progress_0 t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
+          SELECT FROM unnest(_changed0) r JOIN "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t ON (t."employee_id", t."id") = (r."employee_id", r."id") JOIN unnest(_added0) a ON (a."employee_id", a."id") = (r."employee_id", r."id")
           WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'id']::text[])) THEN _changed0 END);
     END IF;
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -6466,13 +6998,13 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
 
     END IF;
@@ -6484,11 +7016,11 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
@@ -6496,7 +7028,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
           FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 'r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -6516,58 +7049,54 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         END IF;
       END;
     END LOOP;
-    _reached := true;
-    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
-                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
-    ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_leave_requests".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_leave_requests".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (false OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
                                          ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+          INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
         END;
       ELSE
-        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision" FROM unnest(_added0) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -6646,7 +7175,7 @@ BEGIN
   RETURN "switchbackfn_leave_requests".store_newer(_link, _parcel) IS NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.store_mapped_steps(_steps switchbackfn_leave_requests.step[]) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.store_mapped_steps(_steps switchbackfn_leave_requests.step[], _tied regclass[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 #variable_conflict use_column
@@ -6662,7 +7191,8 @@ BEGIN
                FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step LOOP
     BEGIN
       _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE 'rows' END, true);
-      PERFORM "switchbackfn_leave_requests".store_watched(_step.keys, ARRAY(SELECT "switchbackfn_leave_requests".record_of(unnest(_step.records))), false, 'never');
+      PERFORM "switchbackfn_leave_requests".store_watched(_step.keys, ARRAY(SELECT "switchbackfn_leave_requests".record_of(unnest(_step.records))), false,
+                                    'never', _tied);
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
       IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
@@ -6739,7 +7269,7 @@ BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
          array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
   INTO _gone0, _changed0, _columns0, _added0
   FROM (SELECT ROW(w."employee_id", w."id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS wanted, ROW(h."employee_id", h."id", h."first_day", h."days", h."reason", h."status", h."note", h."revision")::"switchbackfn_leave_requests".row_0 AS held,
@@ -6751,21 +7281,20 @@ BEGIN
 SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."first_day"::date AS "first_day", q."days"::integer AS "days", q."reason"::text AS "reason", q."status"::text AS "status", q."note"::text AS "note", q."revision"::integer AS "revision" FROM (
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
-FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
+FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -6776,18 +7305,18 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       -- An earlier statement's trigger or cascade may have taken the others.
       IF _written < cardinality(_gone0) THEN
-        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
       END IF;
     END IF;
       END IF;
@@ -6798,11 +7327,11 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
@@ -6810,7 +7339,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
           FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 'r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -6830,34 +7360,30 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         END IF;
       END;
     END LOOP;
-    _reached := true;
-    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
-                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
-    ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_leave_requests".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_leave_requests".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
                                          ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
@@ -6865,30 +7391,30 @@ WHERE t.ctid = r._place;
         PERFORM "switchbackfn_leave_requests".refuse_cancelled()
         FROM (SELECT unnest(_changed0) AS wanted, unnest(_columns0) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
         WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_leave_requests".skips_only_redundant_updates('public.leave_requests')
-               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
+               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+          INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
         END;
       ELSE
-        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision" FROM unnest(_added0) r;
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       IF _written < cardinality(_added0) THEN
         PERFORM "switchbackfn_leave_requests".refuse_cancelled();
       END IF;
     END IF;
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -6908,7 +7434,7 @@ DECLARE
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW("employee_id", "id", w."first_day", w."days", w."reason", w."status", w."note", w."revision")::"switchbackfn_leave_requests".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit END AS _columns
                      FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
 -- be a nested loop, whatever the planner guessed about the sizes.
 (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (WITH record AS (SELECT r."employee_id" AS "employee_id", r."id" AS "id", r."first_day" AS "first_day", r."days" AS "days", r."reason" AS "reason", r."status" AS "status", r."note" AS "note", r."revision" AS "revision" FROM (SELECT (_record).*) r WHERE r."employee_id" IS NOT NULL)
@@ -6916,7 +7442,7 @@ SELECT q."employee_id"::bigint AS "employee_id", q."id"::bigint AS "id", q."firs
 SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM record
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
+SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "revision" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 OFFSET 0) t) h USING ("employee_id", "id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" LOOP
     -- This spares what follows a statement each.
     _seen_plain := _difference._columns IS NULL;
@@ -6931,17 +7457,16 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
   END LOOP;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -6952,18 +7477,18 @@ WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
+          DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       -- An earlier statement's trigger or cascade may have taken the others.
       IF _written < cardinality(_gone0) THEN
-        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
+        PERFORM "switchbackfn_leave_requests".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id"));
       END IF;
     END IF;
       END IF;
@@ -6974,11 +7499,11 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests".migration_in_progress_0', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', 1, '(t."employee_id", t."id") = (r."employee_id", r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests".migration_in_progress_0', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_leave_requests".update_of('"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', list, '(t."employee_id", t."id") = (r."employee_id", r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_leave_requests".has_statement_triggers_on_columns('public.leave_requests'))
@@ -6986,7 +7511,8 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
           FROM "switchbackfn_leave_requests".column_sets(ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_leave_requests".migration_in_progress_0', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '"employee_id", "id", "first_day", "days", "reason", "status", "note", "revision"', 'r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -7006,34 +7532,30 @@ DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 WHERE ctid = A
         END IF;
       END;
     END LOOP;
-    _reached := true;
-    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
-      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
-                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
-    ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_leave_requests".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_leave_requests".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision" WHERE (t."employee_id", t."id") = (r."employee_id", r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
+    _reached := true;
+    IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_1038803020', true) = 'on') IS TRUE AND "switchbackfn_leave_requests".has_unique_rules('public.leave_requests') THEN
+      _reached := "switchbackfn_leave_requests".update_in_some_order('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+                                               ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0, 'r."employee_id", r."id"');
+    ELSIF _columns0[1] IS NULL THEN
+      UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = r."first_day", "days" = r."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = r."reason" THEN t."reason" ELSE r."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = r."status" THEN t."status" ELSE r."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = r."note" THEN t."note" ELSE r."note" END, "revision" = r."revision"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (r."employee_id", r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests".migration_in_progress_0', '(t."employee_id", t."id") = (r."employee_id", r."id")',
+      _reached := "switchbackfn_leave_requests".update_columns('public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"', '(t."employee_id", t."id") = (r."employee_id", r."id")',
                                          ARRAY['"first_day" = r."first_day"', '"days" = r."days"', '"reason" = r."reason"', '"status" = r."status"', '"note" = r."note"', '"revision" = r."revision"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
@@ -7041,30 +7563,30 @@ WHERE t.ctid = r._place;
         PERFORM "switchbackfn_leave_requests".refuse_cancelled()
         FROM (SELECT unnest(_changed0) AS wanted, unnest(_columns0) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
         WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."first_day" IS DISTINCT FROM h."first_day", w."days" IS DISTINCT FROM h."days", w."reason" IS DISTINCT FROM h."reason", w."status" IS DISTINCT FROM h."status", w."note" IS DISTINCT FROM h."note", w."revision" IS DISTINCT FROM h."revision"]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_leave_requests".skips_only_redundant_updates('public.leave_requests')
-               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
+               FROM (SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE (t."employee_id", t."id") = (w."employee_id", w."id")) h) IS NOT TRUE;
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_leave_requests".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
+          INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision");
         END;
       ELSE
-        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision" FROM unnest(_added0) r;
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       IF _written < cardinality(_added0) THEN
         PERFORM "switchbackfn_leave_requests".refuse_cancelled();
       END IF;
     END IF;
-    _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -7078,13 +7600,13 @@ DECLARE
   _ignored text;
 BEGIN
   IF _given."employee_id" IS NOT NULL AND -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
-"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)) THEN
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)")) THEN
 -- Only an agent's own call comes here, so no storing is under way around it.
     _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = _given."reason" THEN t."reason" ELSE _given."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = _given."status" THEN t."status" ELSE _given."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
@@ -7108,7 +7630,7 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
       RAISE feature_not_supported;
     END IF;
     _after := (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2);
   END IF;
   IF (_given *= _after OR "switchbackfn_leave_requests".same(_given, _after)) IS NOT TRUE THEN
@@ -7116,18 +7638,67 @@ SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "swi
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.store_watched(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.store_sealed(_link integer, _parcel switchbackfn_leave_requests.parcel, _written_steps text) RETURNS switchbackfn_leave_requests.refusal
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _steps "switchbackfn_leave_requests".step[] := nullif(_written_steps, '');
+  _ignored text := "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]);
+  _items "switchbackfn_leave_requests".item[] := "switchbackfn_leave_requests".unpack(_parcel);
+  _refusal "switchbackfn_leave_requests".refusal;
+BEGIN
+  IF (CASE WHEN _steps IS NOT NULL THEN EXISTS (SELECT FROM unnest(_steps) WHERE step = -1) END) THEN
+    IF EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables()) THEN
+      RETURN ROW('54000', format(
+        'a trigger that stays in the old store must see each statement, and until contract one'
+        ' transaction''s may write %s in all, counting 2 kB for each; split it up',
+        pg_size_pretty(8388608::bigint)))::"switchbackfn_leave_requests".refusal;
+    END IF;
+  END IF;
+  -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
+  _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
+                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
+  IF _refusal.reason IS NOT NULL THEN
+    RETURN _refusal;
+  END IF;
+  _ignored := "switchbackfn_leave_requests".keep_added(_parcel, _items);
+  IF true THEN
+    _ignored := "switchbackfn_leave_requests".note_sequences_ahead(_link, _parcel.sequences::bigint[]);
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_watched(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text, _tables regclass[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _tables regclass[] := ARRAY['public.leave_requests']::text[]::regclass[];
-  _before "switchbackfn_leave_requests".tie[] := "switchbackfn_leave_requests".ties(_tables);
+  _before "switchbackfn_leave_requests".tie[] := CASE WHEN _tables IS NOT NULL THEN "switchbackfn_leave_requests".ties(_tables) END;
+  _ignored text := concat(CASE WHEN _replace THEN "switchbackfn_leave_requests".store_exactly(_keys, '{}') END,
+                          "switchbackfn_leave_requests".store_exactly(_keys, _records));
   _tie text;
 BEGIN
-  IF _replace THEN
-    PERFORM "switchbackfn_leave_requests".store_exactly(_keys, '{}');
+  IF _tables IS NULL THEN
+    RETURN;
   END IF;
-  PERFORM "switchbackfn_leave_requests".store_exactly(_keys, _records);
   SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
   WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
   IF FOUND THEN
@@ -7223,7 +7794,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.survey(OUT records bigint, OUT bounds json) RETURNS record
-    LANGUAGE plpgsql STABLE
+    LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
     SET "DateStyle" TO 'ISO, YMD'
@@ -7247,6 +7818,45 @@ BEGIN
   SELECT s.estimate / 1, s.cuts INTO records, bounds FROM (SELECT c._records AS estimate,
        to_json(ARRAY(SELECT to_json("switchbackfn_leave_requests".parts_of(bound)) FROM (SELECT unnest(c._bounds) AS bound) b)) AS cuts
 FROM "switchbackfn_leave_requests".cut_keys() c) s;
+  IF 1 > 1 AND json_array_length(bounds) > 1 THEN
+    INSERT INTO "switchbackmv_leave_requests".cuts AS c (estimate, keys)
+    SELECT records, coalesce(json_agg(bound), '[]') FROM json_array_elements(bounds) WITH ORDINALITY b(bound, n)
+    -- Each range should have a thousand records for each link.
+    WHERE n < json_array_length(bounds) AND n % greatest(1, 1000 * json_array_length(bounds) / greatest(records, 1)) = 0
+    ON CONFLICT (only_row) DO UPDATE SET estimate = excluded.estimate, keys = excluded.keys
+    WHERE excluded.estimate NOT BETWEEN c.estimate / 2 AND c.estimate * 2;
+    bounds := (
+      WITH b AS (
+        SELECT bound, is_last, "switchbackfn_leave_requests".key_of(ARRAY(SELECT json_array_elements_text(bound))) AS key
+        FROM (SELECT json_array_elements(keys), false FROM "switchbackmv_leave_requests".cuts UNION ALL SELECT bounds -> -1, true) b(bound, is_last))
+      SELECT json_agg(bound ORDER BY key) FROM b WHERE is_last OR key < (SELECT key FROM b WHERE is_last));
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.table_digests(_links integer[], _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS TABLE(link integer, records bigint, total numeric)
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+<<given>>
+DECLARE
+  _wanted integer[] := _links;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN QUERY
+SELECT 0, count(*), sum(hashtextextended(coalesce(t."status"::text, '') COLLATE "C", hashint4extended(num_nulls(t."revision"), hashtextextended(coalesce(t."reason"::text, '') COLLATE "C", hashtextextended(coalesce(t."note"::text, '') COLLATE "C", hashint4extended(num_nulls(t."id"), hashint4extended(num_nulls(t."first_day"), hashint4extended(num_nulls(t."employee_id"), hashint4extended(num_nulls(t."days"), hashtextextended('' COLLATE "C", 0) # coalesce(t."days", 0)) # coalesce(t."employee_id", 0)) # coalesce(CASE WHEN isfinite(t."first_day") THEN t."first_day" - date '2000-01-01' ELSE hashtextextended(t."first_day"::text COLLATE "C", 0) END, 0)) # coalesce(t."id", 0)) # num_nulls(t."note")) # num_nulls(t."reason")) # coalesce(t."revision", 0)) # num_nulls(t."status")))
+FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))
+UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]))) t HAVING count(*) > 0;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.table_of(_row jsonb) RETURNS regclass
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT to_regclass(relation) FROM "switchbackfn_leave_requests".record_keys
+          WHERE relation = _row ->> 'relation' AND relation <> ALL (ARRAY[]::text[]));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.table_with_keyless_rows() RETURNS text
@@ -7494,7 +8104,8 @@ UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."k1", t."k2" LIMIT _size)) t LOOP
     k := ROW(_kept."k1", _kept."k2");
     CONTINUE WHEN _kept.amendment <> "switchbackfn_leave_requests".amendment() OR NOT "switchbackfn_leave_requests".is_served(k);
-    SELECT counter = _kept.counter INTO _unwritten FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR NO KEY UPDATE;
+    SELECT (epoch, counter) = (_kept.epoch, _kept.counter) INTO _unwritten
+    FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR NO KEY UPDATE;
     IF (SELECT bool_and("switchbackfn_leave_requests".put_added(r, coalesce(_unwritten, _kept.counter = 0)))
         FROM "switchbackfn_leave_requests".without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
       DELETE FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2;
@@ -7671,13 +8282,17 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.turn_gate() RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.turn_gate(_whole boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     AS $_$
 DECLARE
   _gate text;
 BEGIN
   PERFORM pg_advisory_xact_lock(1398227488, 1038803020);
+  IF NOT _whole THEN
+    EXECUTE format('ALTER DOMAIN %s.latch RENAME CONSTRAINT %s TO %I', '"switchbacksql_leave_requests"', "switchbackfn_leave_requests".latch(), gen_random_uuid());
+    RETURN;
+  END IF;
   FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$' LOOP
     EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, "switchbackfn_leave_requests".new_gate_name());
@@ -7793,6 +8408,20 @@ BEGIN
     AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
     AND NOT "switchbackfn_leave_requests".is_lost(pg_sequence_last_value(c.oid));
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unsettled_keys(_links integer[]) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _own bigint := coalesce(pg_current_xact_id_if_assigned()::text::bigint, -1);
+  _keys "switchbackfn_leave_requests".key[] := ARRAY(
+    SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key
+    FROM (SELECT id, "switchbackfn_leave_requests".oldest_poster(id) AS oldest FROM unnest(_links) id OFFSET 0) l,
+      LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
+    WHERE xid <> _own LIMIT 2000);
+BEGIN
+  RETURN CASE WHEN cardinality(_keys) < 2000 THEN _keys END;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.without_prose(_sql text) RETURNS text
     LANGUAGE sql IMMUTABLE
@@ -8012,6 +8641,9 @@ BEGIN
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT true THEN
     PERFORM "switchbackfn_leave_requests".is_verified(_link), "switchbackfn_leave_requests".holds_every_record(_link), "switchbackfn_leave_requests".has_written_own_tables();
+    -- A transaction that has written nothing has nothing to seal.
+    PERFORM "switchbackfn_leave_requests".has_orphan(_link), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
+            "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL);
   END IF;
   -- Last, because these bring their own lock_timeout.
   IF true AND (_records[1])."employee_id" IS NOT NULL THEN
@@ -8089,7 +8721,8 @@ BEGIN
         UNION ALL
         SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, jsonb_array_elements(a.rows) || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) a
-        WHERE a.counter = coalesce((SELECT counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2), 0)
+        WHERE ARRAY[a.epoch, a.counter]
+              = coalesce((SELECT ARRAY[t.epoch, t.counter] FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2), '{0, 0}')
            OR a.amendment = "switchbackfn_leave_requests".amendment() AND (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)) found
       GROUP BY key);
   END IF;
@@ -8130,6 +8763,17 @@ CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RET
 BEGIN
   RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE sql
+    AS $$
+  SELECT pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  DELETE FROM "switchbackmv_leave_requests".deposits
+  WHERE link = _link AND part = (SELECT part FROM "switchbackmv_leave_requests".deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
+  -- It has passed the fence already, so only its amendment is left of the stamps.
+  RETURNING size, (array_fill(NULL::bigint, ARRAY[16]) || (stamps::bigint[])[16 + 1])::text,
+            keys, epochs, counters, records, unfit, units, sequences, settled
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb
     LANGUAGE sql IMMUTABLE
@@ -8210,7 +8854,7 @@ BEGIN
     IF NOT true THEN
       _ignored := set_config('switchback.writer_1038803020', CASE
         WHEN NOT _atomic AND -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
         THEN 'group' ELSE 'routed' END, true);
     END IF;
   END IF;
@@ -8218,10 +8862,10 @@ BEGIN
   SELECT array_agg(ROW(k."k1", k."k2", n, round, kind, epoch, k.epoch IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority), body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::"switchbackfn_leave_requests".operation ORDER BY k1, k2),
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".deferred_triggers() END
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".deferred_triggers() END
   INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(k1, k2, kind, epoch, body, if_match, if_none_match, n)) k;
 
@@ -8230,7 +8874,7 @@ BEGIN
     PERFORM "switchbackfn_leave_requests".lock_partitioned_root(ROW(k."k1", k."k2")) FROM unnest(_asked) k WHERE NOT k.stale;
   ELSE
     PERFORM count(*) FROM unnest(_asked) k,
-      LATERAL (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+      LATERAL (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
   END IF;
 
   FOR _operations IN SELECT array_agg(o ORDER BY k1, k2) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
@@ -8239,7 +8883,7 @@ BEGIN
            array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key) FILTER (WHERE applies),
            array_agg(CASE WHEN kind <> 'DELETE' THEN "switchbackfn_leave_requests".requested(
              ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, CASE WHEN kind = 'PATCH' THEN (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
@@ -8254,13 +8898,13 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true,
                 LATERAL (SELECT CASE WHEN false THEN "switchbackfn_leave_requests".has_partitioned_root(ROW(k."k1", k."k2"))
-                                     ELSE (SELECT true FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL END
+                                     ELSE (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL END
                          OFFSET 0) root(present),
                 LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
 ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
                      AND "switchbackfn_leave_requests".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0) THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
@@ -8322,7 +8966,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
       FROM unnest(_unfinished) u
       LEFT JOIN (SELECT k1, k2, max(n) AS n FROM unnest(_asked) GROUP BY k1, k2) k USING (n)
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
   END IF;
 
@@ -8358,7 +9002,7 @@ DECLARE
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
-"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0)), false
+"switchbackfn_leave_requests".is_quiet('public.leave_requests') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)")), false
   INTO _fence, _answer.mark, _quiet, _bypassed FROM (-- For one_record.sql.
 SELECT CASE WHEN f.authority AND boot = (SELECT token FROM "switchbackfn_leave_requests".running) THEN f.epoch END AS epoch,
        CASE WHEN NOT f.alone THEN 0::bigint END AS mark,
@@ -8374,7 +9018,7 @@ FROM "switchbackmv_leave_requests".fences f, "switchback_leave_requests".state W
   -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
   IF NOT (true AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
     IF _quiet AND _kind = 'PATCH' AND _if_match IS NULL AND _if_none_match IS NULL THEN
-      SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _given FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
+      SELECT t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _given FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) FOR NO KEY UPDATE;
     END IF;
     IF _given."employee_id" IS NULL THEN
     _answer := "switchbackfn_leave_requests".decide(_answer, k, _kind, _if_match, _if_none_match);
@@ -8384,13 +9028,17 @@ FROM "switchbackmv_leave_requests".fences f, "switchback_leave_requests".state W
 
       IF _kind = 'PATCH' THEN
         _given := (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2);
       END IF;
     END IF;
   END IF;
   IF _kind <> 'DELETE' THEN
--- From _current and _body to _record, which may be another name for _current.
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF _current."employee_id" IS NULL AND _body ?& ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] AND _body - ARRAY['employee_id', 'id', 'first_day', 'days', 'reason', 'status', 'note', 'revision']::text[] = '{}' AND NOT (false) THEN
+  _record := jsonb_populate_record(_current, _body);
+ELSE
 DECLARE
   _implied jsonb;
   _elements jsonb;
@@ -8427,10 +9075,11 @@ BEGIN
   END IF;
   _record := jsonb_populate_record(_current, _body);
 
-  IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
 END;
+END IF;
+IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
   END IF;
 -- Where only the root row is to be written, these take the place of store_old. _stored is null until the row has been written, and false if it
 -- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
@@ -8441,7 +9090,7 @@ END;
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_leave_requests".migration_in_progress_0 t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
+    UPDATE "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t SET "first_day" = _given."first_day", "days" = _given."days", "reason" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."reason" = _given."reason" THEN t."reason" ELSE _given."reason" END, "status" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."status" = _given."status" THEN t."status" ELSE _given."status" END, "note" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revision" = _given."revision" WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) AND record_image_ne(ROW(t."first_day", t."days", t."reason", t."status", t."note", t."revision"), ROW(_given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision"))
@@ -8478,10 +9127,10 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
       IF _kind = 'DELETE' THEN
-        DELETE FROM "switchbackfn_leave_requests".migration_in_progress_0 t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]);
+        DELETE FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]);
         _stored := false;
       ELSE
-        INSERT INTO "switchbackfn_leave_requests".migration_in_progress_0 AS t ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (_given."employee_id", _given."id", _given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision") RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
+        INSERT INTO "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" AS t ("employee_id", "id", "first_day", "days", "reason", "status", "note", "revision") OVERRIDING SYSTEM VALUE VALUES (_given."employee_id", _given."id", _given."first_day", _given."days", _given."reason", _given."status", _given."note", _given."revision") RETURNING "switchbackfn_leave_requests".is_quiet('public.leave_requests'), t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision" INTO _stored, _after."employee_id", _after."id", _after."first_day", _after."days", _after."reason", _after."status", _after."note", _after."revision";
         _stored := FOUND AND _stored;
       END IF;
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
@@ -8494,7 +9143,7 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
     END IF;
     IF _stored IS NOT TRUE THEN
       PERFORM "switchbackfn_leave_requests".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests".migration_in_progress_0))) THEN "switchbackfn_leave_requests".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     END IF;
 
     IF _stored IS NOT TRUE THEN
@@ -8502,7 +9151,7 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
      THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
       -- The version is read again because a user's trigger that writes the record raises it too.
       SELECT epoch, counter, (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS record INTO _found FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND true;
       _answer.epoch := _found.epoch;
       _answer.counter := _found.counter;
@@ -8525,6 +9174,7 @@ SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "swi
         _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17]]
      THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
       END IF;
+      _ignored := CASE WHEN _answer.outcome = 'DELETED' OR NOT true THEN "switchbackfn_leave_requests".forget_added(ARRAY[k]) END;
       IF true THEN
         IF current_setting('switchback.captured', true) = 'on' THEN
           _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
@@ -8542,7 +9192,10 @@ SELECT * FROM "switchbackfn_leave_requests".migration_in_progress_old WHERE "swi
         _only_its_row := _stored AND _answer.outcome = 'UPDATED' AND _commands::text
           = CASE WHEN _kind = 'PUT' AND coalesce(_if_match, _if_none_match) IS NULL THEN '1' ELSE '2' END;
         _ignored := concat(set_config('switchback.lone_1038803020', k::text, true), set_config('switchback.written_link_1038803020', _link::text, true),
-                           set_config('switchback.only_its_row_1038803020', concat(_only_its_row), true));
+                           set_config('switchback.only_its_row_1038803020', concat(_only_its_row), true),
+                           CASE WHEN _only_its_row AND true THEN set_config(
+                             'switchback.packed_1038803020', "switchbackfn_leave_requests".parcel_of_own(k, _answer.epoch, _answer.counter,
+                                                              "switchbackfn_leave_requests".pack_own(k, _after, true))::text, true) END);
       ELSE
         _ignored := "switchbackfn_leave_requests".post(ARRAY[k], true);
       END IF;
@@ -8604,33 +9257,33 @@ DECLARE
 BEGIN
 
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1, k2)::"switchbackfn_leave_requests".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1, k2) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
+SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k2) AS last_age FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL)) written ORDER BY k1, k2, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -8646,7 +9299,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     IF true AND TG_OP <> 'DELETE' THEN
       IF _wrote_much IS NULL THEN
         _wrote_much := (SELECT CASE WHEN true THEN max(pg_column_size(t.*)) ELSE sum(pg_column_size(t.*)) END
-                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t) > 65536;
+                        FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t) > 65536;
       END IF;
       IF _wrote_much OR NOT true THEN
         _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
@@ -8654,10 +9307,10 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
     IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
       DECLARE
-        _rekeyed boolean := TG_NAME = 'switchback_moved_insert';
+        _rekeyed boolean := TG_LEVEL = 'ROW' AND "switchbackfn_leave_requests".ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
-          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests".migration_in_progress_0 IS NULL) t);
+          _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t);
         END IF;
         _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
                                       "switchbackfn_leave_requests".this_statement(_batches));
@@ -8796,6 +9449,31 @@ BEGIN
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
 END $_$;
 
+CREATE FUNCTION switchbacksql_leave_requests.keep_spots() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM set_config('switchback.spots', coalesce("switchbackfn_leave_requests".spots_read()::text, ''), false);
+END $$;
+
 CREATE FUNCTION switchbacksql_leave_requests.may_commit(_gaps bigint) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -8822,6 +9500,93 @@ BEGIN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
   PERFORM "switchbackfn_leave_requests".require_current(_gaps);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.met_unsettled_row(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '250ms'
+    AS $$
+DECLARE
+  _read "switchbackfn_leave_requests".spot[] := nullif(current_setting('switchback.spots', true), '');
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".unsettled_keys(_links);
+  _tables regclass[] := ARRAY['public.leave_requests']::text[]::regclass[];
+  -- Or these scans would count against the session's next transaction.
+  _ignored text := pg_stat_force_next_flush();
+  _none_deleted boolean;
+  _written "switchbackfn_leave_requests".spot[];
+BEGIN
+  IF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
+    RETURN "switchbackfn_leave_requests".has_unsettled(_links);
+  END IF;
+  _none_deleted := (SELECT count(r."employee_id") FROM unnest("switchbackfn_leave_requests".load_old(_keys)) r) = cardinality(_keys);
+  _written := "switchbackfn_leave_requests".spots_read();
+  RETURN _written IS NULL OR EXISTS (
+    SELECT FROM unnest(_read) r JOIN unnest("switchbackfn_leave_requests".relations_of(_tables)) id ON id = r.relation
+      LEFT JOIN pg_index i ON i.indexrelid = r.relation
+    WHERE r.page IS NULL
+       OR i.indexrelid <> ALL (SELECT relation FROM unnest(_written))
+       OR EXISTS (SELECT FROM unnest(_written) w WHERE w.relation = r.relation
+                    AND (w.page = r.page AND w.tuple = r.tuple) IS NOT FALSE)
+          -- A search by the key that comes to a record's place finds its row, unless that is gone.
+          AND (_none_deleted AND i.indisunique AND i.indexprs IS NULL
+               AND CASE WHEN false THEN i.indisprimary
+                        ELSE i.indrelid = _tables[1] AND i.indnkeyatts = cardinality("switchbackfn_leave_requests".parts_of(_keys[1])) END)
+              IS NOT TRUE);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.met_unsettled_table(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _locked oid[];
+  _tables regclass[];
+BEGIN
+  IF NOT "switchbackfn_leave_requests".has_unsettled(_links) THEN
+    RETURN false;
+  END IF;
+  _keys := "switchbackfn_leave_requests".unsettled_keys(_links);
+  _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
+                                                           AND mode <> 'SIReadLock');
+  _tables := CASE WHEN _keys <> '{}' THEN ARRAY['public.leave_requests']::text[]::regclass[]::regclass[] ELSE (SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[] END;
+  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
+    SELECT FROM unnest("switchbackfn_leave_requests".relations_of(_tables)) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) RETURNS void
@@ -8910,7 +9675,9 @@ CREATE FUNCTION switchbacksql_leave_requests.unsettled(links integer[]) RETURNS 
     SET plan_cache_mode TO 'force_generic_plan'
     AS $$
 BEGIN
-  RETURN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links);
+  -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links)
+              THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
 CREATE AGGREGATE switchbacksql_leave_requests.begin(text) (
@@ -9088,6 +9855,14 @@ CREATE TABLE switchback_leave_requests.unfenced (
     existed boolean,
     run timestamp with time zone
 );
+
+CREATE TABLE switchback_leave_requests.unvalidated (
+    relation text NOT NULL,
+    name text NOT NULL,
+    statement text
+);
+
+ALTER TABLE ONLY switchback_leave_requests.unvalidated REPLICA IDENTITY FULL;
 
 CREATE TABLE switchback_leave_requests.versions (
     k1 bigint NOT NULL,
@@ -9324,6 +10099,12 @@ CREATE TABLE switchbackfn_leave_requests.backlogs (
     untied boolean NOT NULL
 );
 
+CREATE TABLE switchbackfn_leave_requests.barred_actions (
+    holder text NOT NULL,
+    name text NOT NULL,
+    why text
+);
+
 CREATE VIEW switchbackfn_leave_requests.bypassed AS
  SELECT m.relation
    FROM switchback_leave_requests.trigger_marks m
@@ -9341,7 +10122,7 @@ CREATE TABLE switchbackfn_leave_requests.carried (
     make text
 );
 
-CREATE VIEW switchbackfn_leave_requests.migration_in_progress_0 WITH (security_invoker='true') AS
+CREATE VIEW switchbackfn_leave_requests."wait for contract of extract-leave, or see amend (0)" WITH (security_invoker='true') AS
  SELECT leave_requests.employee_id,
     leave_requests.id,
     leave_requests.first_day,
@@ -9356,7 +10137,7 @@ CREATE VIEW switchbackfn_leave_requests.migration_in_progress_0 WITH (security_i
 
 CREATE VIEW switchbackfn_leave_requests.migration_in_progress_columns WITH (security_invoker='true') AS
  SELECT true AS pinned
-   FROM switchbackfn_leave_requests.migration_in_progress_0;
+   FROM switchbackfn_leave_requests."wait for contract of extract-leave, or see amend (0)";
 
 CREATE VIEW switchbackfn_leave_requests.migration_in_progress_tables WITH (security_invoker='true') AS
  SELECT true AS pinned
@@ -9376,8 +10157,16 @@ CREATE VIEW switchbackfn_leave_requests.changed_columns AS
             p.definition AS type,
             p.place,
                 CASE
-                    WHEN (to_regclass((('"switchbackfn_leave_requests"'::text || '.migration_in_progress_'::text) || (array_position(ARRAY['public.leave_requests'::text], p.holder) - 1))) IS NULL) THEN p.name
-                    ELSE (p.place)::text
+                    WHEN (((array_position(ARRAY['public.leave_requests'::text], p.holder) - 1))::text = ANY (ARRAY( SELECT v.pinned
+                       FROM ( SELECT c.oid,
+                                c.relname,
+                                pinned.pinned
+                               FROM ((unnest(ARRAY['"switchbackfn_leave_requests"'::text]) name(name)
+                                 JOIN pg_depend d ON (((d.refclassid = ('pg_namespace'::regclass)::oid) AND (d.refobjid = (to_regnamespace(name.name))::oid))))
+                                 JOIN pg_class c ON ((((d.classid = ('pg_class'::regclass)::oid) AND (d.objid = c.oid)) AND (c.relkind = 'v'::"char")))),
+                                LATERAL "substring"((c.relname)::text, '(?: [(]|^migration_in_progress_)([0-9]+|old|new|columns|tables)[)]?$'::text) pinned(pinned)
+                              WHERE (pinned.pinned IS NOT NULL)) v))) THEN (p.place)::text
+                    ELSE p.name
                 END AS match
            FROM ( SELECT false AS present,
                     agreed.holder,
@@ -9532,30 +10321,11 @@ CREATE TABLE switchbackfn_leave_requests.late_posts (
 
 ALTER TABLE ONLY switchbackfn_leave_requests.late_posts REPLICA IDENTITY FULL;
 
-CREATE VIEW switchbackfn_leave_requests.migration_in_progress_old WITH (security_invoker='true') AS
- SELECT r.employee_id,
-    r.id,
-    r.first_day,
-    r.days,
-    r.reason,
-    r.status,
-    r.note,
-    r.revision
-   FROM ( SELECT leave_requests.employee_id,
-            leave_requests.id,
-            leave_requests.first_day,
-            leave_requests.days,
-            leave_requests.reason,
-            leave_requests.status,
-            leave_requests.note,
-            leave_requests.revision
-           FROM public.leave_requests) r;
-
-CREATE TABLE switchbackfn_leave_requests.migration_in_progress_uses_this_column (
+CREATE TABLE switchbackfn_leave_requests."migration extract-leave uses this column" (
     id integer
 );
 
-ALTER TABLE ONLY switchbackfn_leave_requests.migration_in_progress_uses_this_column REPLICA IDENTITY FULL;
+ALTER TABLE ONLY switchbackfn_leave_requests."migration extract-leave uses this column" REPLICA IDENTITY FULL;
 
 CREATE SEQUENCE switchbackfn_leave_requests.password
     START WITH 1
@@ -9684,15 +10454,42 @@ CREATE VIEW switchbackfn_leave_requests.valid_fences AS
   WHERE (fences.boot = ( SELECT running.token
            FROM switchbackfn_leave_requests.running));
 
+CREATE VIEW switchbackfn_leave_requests."wait for contract of extract-leave, or see amend (old)" WITH (security_invoker='true') AS
+ SELECT r.employee_id,
+    r.id,
+    r.first_day,
+    r.days,
+    r.reason,
+    r.status,
+    r.note,
+    r.revision
+   FROM ( SELECT leave_requests.employee_id,
+            leave_requests.id,
+            leave_requests.first_day,
+            leave_requests.days,
+            leave_requests.reason,
+            leave_requests.status,
+            leave_requests.note,
+            leave_requests.revision
+           FROM public.leave_requests) r;
+
 CREATE VIEW switchbackgate_leave_requests_xxxxxxx.gate AS
  SELECT;
 
 CREATE TABLE switchbackmv_leave_requests.added (
     k1 bigint NOT NULL,
     k2 bigint NOT NULL,
+    epoch bigint NOT NULL,
     counter bigint NOT NULL,
     amendment integer NOT NULL,
     rows jsonb NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.cuts (
+    only_row boolean DEFAULT true NOT NULL,
+    estimate bigint NOT NULL,
+    keys json NOT NULL,
+    CONSTRAINT cuts_only_row_check CHECK (only_row)
 );
 
 CREATE TABLE switchbackmv_leave_requests.decisions (
@@ -9855,6 +10652,13 @@ CREATE TABLE switchbackmv_leave_requests.reaches (
     xid xid8 NOT NULL
 );
 
+CREATE TABLE switchbackmv_leave_requests.refreshes (
+    name text NOT NULL,
+    writer text NOT NULL,
+    of_old bigint NOT NULL,
+    of_new bigint NOT NULL
+);
+
 CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
     who text NOT NULL,
     at timestamp with time zone NOT NULL
@@ -9862,7 +10666,7 @@ CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
 
 ALTER TABLE ONLY switchbackmv_leave_requests.writers REPLICA IDENTITY FULL;
 
-ALTER TABLE ONLY switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_leave_requests.migration_in_progress_uses_this_column DEFAULT;
+ALTER TABLE ONLY switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_leave_requests."migration extract-leave uses this column" DEFAULT;
 
 ALTER TABLE ONLY switchback_leave_requests.arrivals
     ADD CONSTRAINT arrivals_pkey PRIMARY KEY (partition);
@@ -9927,6 +10731,9 @@ ALTER TABLE ONLY switchback_leave_requests.versions
 ALTER TABLE ONLY switchbackfn_leave_requests.backlogs
     ADD CONSTRAINT backlogs_pkey PRIMARY KEY (link);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.barred_actions
+    ADD CONSTRAINT barred_actions_pkey PRIMARY KEY (holder, name);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.carried
     ADD CONSTRAINT carried_pkey PRIMARY KEY (holder, kind, name);
 
@@ -9947,6 +10754,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.steps
 
 ALTER TABLE ONLY switchbackmv_leave_requests.added
     ADD CONSTRAINT added_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.cuts
+    ADD CONSTRAINT cuts_pkey PRIMARY KEY (only_row);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.decisions
     ADD CONSTRAINT decisions_pkey PRIMARY KEY (link, run, xid);
@@ -9992,6 +10802,9 @@ ALTER TABLE ONLY switchbackmv_leave_requests.ranges
 
 ALTER TABLE ONLY switchbackmv_leave_requests.reaches
     ADD CONSTRAINT reaches_pkey PRIMARY KEY (parts);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.refreshes
+    ADD CONSTRAINT refreshes_pkey PRIMARY KEY (name);
 
 CREATE UNIQUE INDEX cascade_stop_id_columns_idx ON switchbackfn_leave_requests.cascade_stop USING btree (id) INCLUDE (columns);
 

@@ -101,6 +101,9 @@ CREATE TYPE switchbackfn_employees.shown AS (
 	pay_history jsonb
 );
 
+CREATE DOMAIN switchbacksql_employees.latch AS boolean
+	CONSTRAINT latch CHECK (true);
+
 CREATE FUNCTION switchback_employees.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16462::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_employees".boot'), 'base/13573/')$$;
@@ -165,8 +168,8 @@ CREATE FUNCTION switchbackfn_employees.as_stored(k switchbackfn_employees.key) R
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN coalesce((SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])), k);
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN coalesce((SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])), k);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.back_in_utc(_value anyelement) RETURNS anyelement
@@ -212,7 +215,7 @@ BEGIN
     DECLARE
       _open "switchback_employees".ranges := (SELECT r FROM "switchback_employees".ranges r WHERE true AND upto IS NULL);
       _last "switchbackfn_employees".key :=
-        (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees".migration_in_progress_0 t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
+        (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
     BEGIN
       IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > ("switchbackfn_employees".keys_of(_open.after))[1]) THEN
@@ -280,6 +283,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_employees.bypass_now() RETURNS text
     LANGUAGE plpgsql
+    SET jit TO 'off'
     AS $$
 BEGIN
   RETURN (SELECT mark FROM "switchbackfn_employees".bypass);
@@ -533,7 +537,7 @@ BEGIN
   -- A claimed record has no rows yet, so there is nothing to compare. Verification reads it back.
   BEGIN
     _ignored := set_config('switchback.storing', '0', true);
-    INSERT INTO "switchbackfn_employees".migration_in_progress_1 ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM unnest(_records) r WHERE r."id" IS NOT NULL)
+    INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM unnest(_records) r WHERE r."id" IS NOT NULL)
 SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q;
@@ -559,10 +563,10 @@ DECLARE
   _sample "switchbackfn_employees".key[];
   _last "switchbackfn_employees".key;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   _sample := ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM public.employees t TABLESAMPLE SYSTEM (_percent) ORDER BY t."id");
   _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees".migration_in_progress_0 t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
+  _last := (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
   _bounds := ARRAY(
     SELECT DISTINCT bound FROM (
       SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
@@ -582,15 +586,15 @@ BEGIN
   IF false THEN
     _present := "switchbackfn_employees".lock_partitioned_root(k);
   ELSE
-    PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+    PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
     _present := FOUND;
   END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+  SELECT _present OR (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
 ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
                      AND "switchbackfn_employees".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, 0)
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, 0)
   INTO _present, _shown, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1) v ON true;
   _shown := _present AND _shown;
@@ -640,6 +644,10 @@ DECLARE
   _kind text;
 BEGIN
   SELECT string_agg(DISTINCT kind, ', ') INTO _kind FROM "switchbackfn_employees".drift(ARRAY[k], _records);
+  -- The old tables keep their rows as they were before the plan normalized them.
+  IF false AND _kind IS NOT NULL AND (_records[1])."id" IS NOT NULL THEN
+    _kind := CASE WHEN "switchbackfn_employees".same(_records[1], ("switchbackfn_employees".load_new(ARRAY[k]))[1]) IS NOT TRUE THEN _kind END;
+  END IF;
   IF _kind IS NULL AND NOT _misfit THEN
     PERFORM "switchbackfn_employees".require_round_trip(ARRAY[k], _records);
   END IF;
@@ -696,7 +704,7 @@ CREATE FUNCTION switchbackfn_employees.drift(_keys switchbackfn_employees.key[],
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."period", w."gross")::"switchbackfn_employees".row_1 AS wanted, ROW(h."employee_id", h."period", h."gross")::"switchbackfn_employees".row_1 AS held,
         CASE WHEN w._present THEN ROW(w."employee_id")::"switchbackfn_employees".key ELSE ROW(h."employee_id")::"switchbackfn_employees".key END AS key,
         CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
@@ -706,7 +714,7 @@ BEGIN
 SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
-FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees".migration_in_progress_1 t WHERE t."employee_id" = k.k1 OFFSET 0) t) t) h USING ("employee_id", "period")
+FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) t) h USING ("employee_id", "period")
 WHERE w._present IS NULL OR h._present IS NULL OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text OFFSET 0) d;
@@ -719,7 +727,7 @@ CREATE FUNCTION switchbackfn_employees.drift_between(_after switchbackfn_employe
 DECLARE
   _most integer;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   -- Rows that come in the same order with the same bytes need no join. The first few tell whether that is worth trying.
   FOREACH _most IN ARRAY ARRAY[50, NULL] LOOP
     IF NOT record_image_eq(
@@ -730,10 +738,10 @@ SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history)
 ) q) t) t) w(r) LIMIT _most)),
       ROW(ARRAY(SELECT r FROM (SELECT ROW(t.*)::"switchbackfn_employees".row_1
                                FROM (SELECT t."employee_id", t."period", t."gross" FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t) t) h(r) LIMIT _most)))
+(SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t) t) h(r) LIMIT _most)))
     THEN
       RETURN QUERY SELECT d.key, d.kind FROM (SELECT ROW(w."employee_id", w."period", w."gross")::"switchbackfn_employees".row_1 AS wanted, ROW(h."employee_id", h."period", h."gross")::"switchbackfn_employees".row_1 AS held,
         CASE WHEN w._present THEN ROW(w."employee_id")::"switchbackfn_employees".key ELSE ROW(h."employee_id")::"switchbackfn_employees".key END AS key,
@@ -745,10 +753,10 @@ SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t.* FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t) h USING ("employee_id", "period")
+(SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t.* FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t) h USING ("employee_id", "period")
 WHERE w._present IS NULL OR h._present IS NULL OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text OFFSET 0) d;
@@ -761,18 +769,23 @@ CREATE FUNCTION switchbackfn_employees.each_shown() RETURNS text
     LANGUAGE sql STABLE
     RETURN 'SELECT CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END AS _record
 FROM (SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY[''public.employees'']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY[''public.employees'']::text[])
 ) q WHERE q."id" = k.k1) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
 
 CREATE FUNCTION switchbackfn_employees.end_statement(_table oid, _event text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _entries text := concat(current_setting('switchback.under_way_490336133', true));
-  _named boolean := strpos(_entries, concat('(', _table, _event, pg_trigger_depth(), ')')) > 0;
-  _entry text := concat('(', _table, _event, pg_trigger_depth() + (NOT _named)::integer, ')');
+  _entries text := current_setting('switchback.under_way_490336133', true);
+  _entry text := concat('(', _table, _event, pg_trigger_depth(), ')');
+  _named boolean;
 BEGIN
-  _entries := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(_entries, _entry), true);
+  IF _entries = _entry THEN
+    RETURN set_config('switchback.under_way_490336133', '', true) IS NOT NULL;
+  END IF;
+  _named := strpos(concat(_entries), _entry) > 0;
+  _entry := concat('(', _table, _event, pg_trigger_depth() + (NOT _named)::integer, ')');
+  _entries := set_config('switchback.under_way_490336133', regexp_replace(concat(_entries), _entry, '', 'q'), true);
   RETURN _named;
 END $$;
 
@@ -788,6 +801,15 @@ BEGIN
     FETCH _rest INTO _ignored;
     CLOSE _rest;
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.ends_a_move(_trigger name, _table oid) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
+    AND concat(current_setting('switchback.updating_490336133', true))
+        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.enter() RETURNS boolean
@@ -807,7 +829,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the table was adopted',
       HINT = 'Retry it.';
   END IF;
-  RETURN _open;
+  RETURN _open OR false;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.enter_mirror() RETURNS boolean
@@ -844,7 +866,7 @@ BEGIN
   IF "switchbackfn_employees".facts_are_known() THEN
     RETURN QUERY SELECT * FROM "switchbackfn_employees".known;
   ELSE
-    RETURN QUERY SELECT * FROM unnest(("switchbackfn_employees".read_facts()).facts)
+    RETURN QUERY SELECT f.* FROM "switchbackfn_employees".read_facts() read, unnest(read.facts) f
       UNION ALL SELECT holder, kind, name, NULL, NULL, NULL, mark, 'record', NULL, NULL FROM "switchbackfn_employees".circumstances;
   END IF;
 END $$;
@@ -923,9 +945,9 @@ CREATE FUNCTION switchbackfn_employees.fitting(_keys switchbackfn_employees.key[
 DECLARE
   _n integer := 0;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN (SELECT n FROM (SELECT row_number() OVER so_far AS n, sum(octet_length((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1)::text)) OVER so_far AS bytes
                          FROM unnest(_keys) k WINDOW so_far AS (ROWS UNBOUNDED PRECEDING)) running
           WHERE bytes > _bytes LIMIT 1);
@@ -951,7 +973,7 @@ BEGIN
   FOR _some IN -- Departed keys come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT array_agg(key ORDER BY n)
 FROM (SELECT ROW(k.*)::"switchbackfn_employees".key AS key,
-             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
+             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
       FROM "switchbackfn_employees".postponed k) numbered
 GROUP BY n / 500 ORDER BY n / 500 LOOP
     PERFORM "switchbackfn_employees".take_postponed(_some);
@@ -973,8 +995,8 @@ CREATE FUNCTION switchbackfn_employees.has_partitioned_root(k switchbackfn_emplo
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.has_referred_values(_name text) RETURNS boolean
@@ -1006,8 +1028,8 @@ CREATE FUNCTION switchbackfn_employees.have_roots(_keys switchbackfn_employees.k
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
-  RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL FROM unnest(_keys) k);
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL FROM unnest(_keys) k);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.hides_domain() RETURNS boolean
@@ -1037,6 +1059,22 @@ BEGIN
     ELSE _value END;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.if_parentless(_name text) RETURNS regclass
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".if_parentless_now(_name);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.if_parentless_now(_name text) RETURNS regclass
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'read committed'
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(_name)) THEN to_regclass(_name) END;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (current_setting('application_name'::text) = 'switchback'::text);
@@ -1046,7 +1084,18 @@ CREATE FUNCTION switchbackfn_employees.is_bypassed() RETURNS boolean
     AS $$
 BEGIN
   RETURN -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)));
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")));
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.is_not_storing(_acting name) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    AS $$
+BEGIN
+  IF pg_catalog.current_setting('switchback.storing', true)
+     OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text THEN
+    RETURN NOT "switchbackfn_employees".may_store(_acting);
+  END IF;
+  RETURN true;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.is_plain() RETURNS boolean
@@ -1061,7 +1110,7 @@ CREATE FUNCTION switchbackfn_employees.is_plain_as_planned() RETURNS boolean
     AS $$
 BEGIN
   RETURN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)));
+("switchbackfn_employees".is_plain_when_planned() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")));
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.is_plain_now() RETURNS boolean
@@ -1138,6 +1187,26 @@ BEGIN
         AND (u.since IS NULL OR EXISTS (SELECT FROM "switchback_employees".versions t WHERE t."k1" = k.k1 AND age(t.xmin) <= age(u.since) OFFSET 0))));
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.is_unseen_0(_table regclass) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+    AS $$
+BEGIN
+  IF _table OPERATOR(pg_catalog.=) "switchbackfn_employees".if_parentless('public.employees') AND pg_catalog.current_query() IS NOT NULL THEN
+    RETURN false;
+  END IF;
+  RETURN "switchbackfn_employees".passes_statement_triggers(_table);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.is_unseen_1(_table regclass) RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
+    AS $$
+BEGIN
+  IF _table OPERATOR(pg_catalog.=) "switchbackfn_employees".if_parentless('public.pay_periods') AND pg_catalog.current_query() IS NOT NULL THEN
+    RETURN false;
+  END IF;
+  RETURN "switchbackfn_employees".passes_statement_triggers(_table);
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.is_wrapper() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (NOT (current_setting('switchback.wrapper'::text, true) IS DISTINCT FROM 'on'::text));
@@ -1166,12 +1235,12 @@ CREATE FUNCTION switchbackfn_employees.keys_between(_after switchbackfn_employee
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."id") > (_after."k1") AND (t."id") <= (_upto."k1") ORDER BY t."id" LIMIT _limit)
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."id") > (_after."k1") ORDER BY t."id" LIMIT _limit)
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."id") <= (_upto."k1") ORDER BY t."id" LIMIT _limit)
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."id" LIMIT _limit)) t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]));
+(SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."id") > (_after."k1") AND (t."id") <= (_upto."k1") ORDER BY t."id" LIMIT _limit)
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."id") > (_after."k1") ORDER BY t."id" LIMIT _limit)
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."id") <= (_upto."k1") ORDER BY t."id" LIMIT _limit)
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."id" LIMIT _limit)) t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]));
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.keys_of(_parts text[]) RETURNS switchbackfn_employees.key[]
@@ -1198,6 +1267,13 @@ CREATE FUNCTION switchbackfn_employees.label_of(k switchbackfn_employees.key) RE
     AS $$
   SELECT array_to_string("switchbackfn_employees".parts_of(k), '/')
 $$;
+
+CREATE FUNCTION switchbackfn_employees.latch() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = 0 AND contypid = to_regtype('"switchbacksql_employees"' || '.latch'));
+END $$;
 
 CREATE FUNCTION switchbackfn_employees.least_epoch() RETURNS bigint
     LANGUAGE plpgsql IMMUTABLE
@@ -1257,7 +1333,7 @@ DECLARE
   _result "switchbackfn_employees".result;
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
     _ignored := "switchbackfn_employees".require_confirmed(NULL);
   END IF;
@@ -1276,10 +1352,10 @@ BEGIN
     END IF;
     FOREACH _key IN ARRAY _keys LOOP
       SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END)::text, "switchbackfn_employees".parts_of(_key)
       INTO _result
       FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
@@ -1340,9 +1416,9 @@ DECLARE
   _last "switchbackfn_employees".key := _keys[cardinality(_keys)];
   _records "switchbackfn_employees".record[];
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   IF true THEN
-    _records := ARRAY(SELECT ROW(t."id", t."name", t."pay_history")::"switchbackfn_employees".record FROM (SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) t
+    _records := ARRAY(SELECT ROW(t."id", t."name", t."pay_history")::"switchbackfn_employees".record FROM (SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) t
                       WHERE (t."id") >= (_first."k1") AND (t."id") <= (_last."k1")
                       ORDER BY t."id" LIMIT cardinality($1));
     IF ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM unnest(_records) t) = _keys THEN
@@ -1357,19 +1433,19 @@ CREATE FUNCTION switchbackfn_employees.load_new(_keys switchbackfn_employees.key
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
   IF false AND cardinality(_keys) = 1 THEN
     DECLARE
       k "switchbackfn_employees".key := _keys[1];
     BEGIN
       RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) WHERE true);
     END;
   END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) FROM unnest(_keys) k WHERE true);
 END $$;
 
@@ -1378,19 +1454,19 @@ CREATE FUNCTION switchbackfn_employees.load_old(_keys switchbackfn_employees.key
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   -- A key in a variable rules partitions out before they are opened. One from a row does so only afterwards.
   IF false AND cardinality(_keys) = 1 THEN
     DECLARE
       k "switchbackfn_employees".key := _keys[1];
     BEGIN
       RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) WHERE true);
     END;
   END IF;
   RETURN ARRAY(SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) FROM unnest(_keys) k WHERE true);
 END $$;
 
@@ -1422,7 +1498,7 @@ CREATE FUNCTION switchbackfn_employees.lock_partitioned_root(k switchbackfn_empl
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+  PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
   RETURN FOUND;
 END $$;
 
@@ -1430,7 +1506,7 @@ CREATE FUNCTION switchbackfn_employees.lock_roots(_keys switchbackfn_employees.k
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE) locked;
+  PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE) locked;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.lock_roots_first(_keys switchbackfn_employees.key[]) RETURNS void
@@ -1459,11 +1535,11 @@ DECLARE
 BEGIN
   IF ARRAY['id']::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass('public.employees')) THEN
     FOREACH k IN ARRAY _keys LOOP
-      PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 FOR NO KEY UPDATE SKIP LOCKED;
+      PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 FOR NO KEY UPDATE SKIP LOCKED;
       CONTINUE WHEN FOUND;
-      PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 FOR SHARE SKIP LOCKED;
+      PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 FOR SHARE SKIP LOCKED;
       CONTINUE WHEN FOUND;
-      PERFORM FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 FOR NO KEY UPDATE;
+      PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 FOR NO KEY UPDATE;
     END LOOP;
   END IF;
 END $$;
@@ -1472,7 +1548,7 @@ CREATE FUNCTION switchbackfn_employees.lock_tables() RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  LOCK TABLE "switchbackfn_employees".migration_in_progress_0, "switchbackfn_employees".migration_in_progress_1 IN ACCESS SHARE MODE;
+  LOCK TABLE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)", "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IN ACCESS SHARE MODE;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.made_into_times(_sql text) RETURNS TABLE(written text, strings text)
@@ -1602,11 +1678,12 @@ CREATE FUNCTION switchbackfn_employees.mend(k switchbackfn_employees.key, _sourc
 DECLARE
   _keys "switchbackfn_employees".key[] := ARRAY[k];
   _cut_over boolean := (SELECT authority = 2 FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer);
-  _from_new boolean := _source = 'NEW' OR _source = 'AUTHORITY' AND _cut_over;
+  _from_new boolean := _source = CASE WHEN false THEN 'OLD' ELSE 'NEW' END
+                       OR _source = 'AUTHORITY' AND _cut_over;
 BEGIN
   PERFORM "switchbackfn_employees".lock_roots(_keys), "switchbackfn_employees".bump(_keys, (_from_new <> _cut_over)::integer);
   IF "switchbackfn_employees".diagnose(k) IS NOT NULL THEN
-    INSERT INTO "switchback_employees".repairs (label, rows) VALUES ("switchbackfn_employees".label_of(k), jsonb_build_object('public.employees', (SELECT jsonb_agg(t.*) FROM (SELECT "id", "name", "pay_history"::text AS "pay_history" FROM "switchbackfn_employees".migration_in_progress_0) t WHERE t."id" = k.k1), 'public.pay_periods', (SELECT jsonb_agg(t.*) FROM public.pay_periods t WHERE t."employee_id" = k.k1)));
+    INSERT INTO "switchback_employees".repairs (label, rows) VALUES ("switchbackfn_employees".label_of(k), jsonb_build_object('public.employees', (SELECT jsonb_agg(t.*) FROM (SELECT "id", "name", "pay_history"::text AS "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") t WHERE t."id" = k.k1), 'public.pay_periods', (SELECT jsonb_agg(t.*) FROM public.pay_periods t WHERE t."employee_id" = k.k1)));
   END IF;
   -- The copy does not read back what it stores, so it may have altered a record that is not yet known for a misfit.
   IF _from_new AND NOT EXISTS (SELECT FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) AND (_cut_over OR "switchbackfn_employees".diagnose(k) IS DISTINCT FROM 'unfit')
@@ -1725,7 +1802,7 @@ BEGIN
   IF current_setting('transaction_isolation') = 'read committed' THEN
     BEGIN
       _record := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1);
       _given := _record;
 DECLARE
@@ -1740,7 +1817,7 @@ DECLARE
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW("id", w."name", w."pay_history")::"switchbackfn_employees".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit END AS _columns
                      FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
@@ -1750,7 +1827,7 @@ SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb 
 SELECT "id", "name", "pay_history" FROM record
 ) q) t) w
 FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "id", "name", "pay_history" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
+SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
@@ -1767,17 +1844,16 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
   END LOOP;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -1795,7 +1871,7 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
       BEGIN
 
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_0', list, '(t."id") = (r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', list, '(t."id") = (r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.employees'))
@@ -1803,7 +1879,8 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
           FROM "switchbackfn_employees".column_sets(ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_0', '"id", "name", "pay_history"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '"id", "name", "pay_history"', 'r."id", r."name", r."pay_history"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -1823,64 +1900,60 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                                ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
-CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                          ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT r."id", r."name", r."pay_history" FROM unnest(_added0) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END;
       _record := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
       -- If the record has every old column and is as it was given, the shared tables are unchanged. The last check shows that
       -- of the new ones. So the new layout need not be read again.
       IF (true AND _given *= _record) IS NOT TRUE THEN
         PERFORM "switchbackfn_employees".require_same(ARRAY[k], ARRAY[_record], ARRAY[(SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1)]);
       END IF;
 
@@ -1891,7 +1964,7 @@ SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
+SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
 WHERE w._present IS NULL OR h._present IS NULL OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))) THEN
@@ -1995,7 +2068,7 @@ BEGIN
       -- Departed keys come first, as in mirror.sql.
       numbered AS (
         SELECT *, row_number() OVER (PARTITION BY _back ORDER BY
-          CASE WHEN _back THEN (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1) ELSE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) END NULLS FIRST,
+          CASE WHEN _back THEN (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1) ELSE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) END NULLS FIRST,
           k1) - 1 AS _n
         FROM directed k)
       SELECT _back, bool_or(_old AND _new) AS _both, array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY _n) AS _keys
@@ -2036,7 +2109,7 @@ DECLARE
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW("employee_id", "period", w."gross")::"switchbackfn_employees".row_1 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[-- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[-- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text]::boolean[]::integer[], '')::varbit END AS _columns
                      FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
@@ -2046,7 +2119,7 @@ SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
 FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
+SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
 WHERE w._present IS NULL OR h._present IS NULL OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
@@ -2064,29 +2137,28 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
   IF _gone1 IS NOT NULL OR _changed1 IS NOT NULL OR _added1 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE AND (_changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL) THEN
       IF NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
-        PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
+        PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
       END IF;
     END IF;
     IF (CASE current_setting('switchback.updated_490336133', true) WHEN 'keys' THEN _gone1 IS NOT NULL OR _changed1 IS NOT NULL
                                                WHEN 'rows' THEN _gone1 IS NOT NULL AND _added1 IS NOT NULL END) THEN
       -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
-      PERFORM "switchbackfn_employees".require_unreferred('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['public.pay_periods']::text[], _gone1, CASE
+      PERFORM "switchbackfn_employees".require_unreferred('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['public.pay_periods']::text[], _gone1, CASE
         WHEN true OR current_setting('switchback.updated_490336133') = 'keys' OR EXISTS (
-          SELECT FROM unnest(_changed1) r JOIN "switchbackfn_employees".migration_in_progress_1 t ON (t."employee_id", t."period") = (r."employee_id", r."period") JOIN unnest(_added1) a ON (a."employee_id") = (r."employee_id")
+          SELECT FROM unnest(_changed1) r JOIN "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t ON (t."employee_id", t."period") = (r."employee_id", r."period") JOIN unnest(_added1) a ON (a."employee_id") = (r."employee_id")
           WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'period']::text[])) THEN _changed1 END);
     END IF;
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone1 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -2097,13 +2169,13 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross")) LOOP
         DECLARE
           r "switchbackfn_employees".row_1 := _gone1[1];
         BEGIN
-          DELETE FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
+          DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) FROM unnest(_gone1) r)
-DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) FROM unnest(_gone1) r)
+DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
 
     END IF;
@@ -2115,11 +2187,11 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
         _possible boolean := true;
       BEGIN
         IF _knotted[2] AND _gone1 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees".migration_in_progress_1', 1, '(t."employee_id", t."period") = (r."employee_id", r."period")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', 1, '(t."employee_id", t."period") = (r."employee_id", r."period")'));
           _expected := _expected + cardinality(_gone1);
         END IF;
         IF _knotted[2] AND _changed1 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_1', list, '(t."employee_id", t."period") = (r."employee_id", r."period")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', list, '(t."employee_id", t."period") = (r."employee_id", r."period")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.pay_periods'))
@@ -2127,7 +2199,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
           FROM "switchbackfn_employees".column_sets(ARRAY['"gross" = r."gross"']::text[], _columns1);
         END IF;
         IF _knotted[2] AND _added1 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_1', '"employee_id", "period", "gross"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '"employee_id", "period", "gross"', 'r."employee_id", r."period", r."gross"', 1 + 3));
           _expected := _expected + cardinality(_added1);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -2147,58 +2220,54 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed1) = 1 AND _columns1[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_1 := _changed1[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t SET "gross" = r."gross" WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
+    END;
+  ELSIF _changed1 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed1) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.pay_periods') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")',
                                                ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
     ELSIF _columns1[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed1 IS NOT NULL THEN
-      IF cardinality(_changed1) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_1 := _changed1[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_1 t SET "gross" = r."gross" WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_1 t SET "gross" = r."gross"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) AS _place FROM unnest(_changed1) r OFFSET 0) r
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t SET "gross" = r."gross"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) AS _place FROM unnest(_changed1) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")',
                                          ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added1 IS NOT NULL THEN
       IF cardinality(_added1) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_1 := _added1[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_1 ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."period", r."gross");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."period", r."gross");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_1 ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added1);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."period", r."gross" FROM unnest(_added1) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END;
       SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) AS _read, EXISTS (SELECT FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) AS _was_misfit INTO _found;
-      IF (_found._read *= _record) IS NOT TRUE THEN
+      IF record_image_eq(_found._read, _record) IS NOT TRUE THEN
         PERFORM "switchbackfn_employees".require_same(ARRAY[k], ARRAY[_record], ARRAY[_found._read]);
       END IF;
 
@@ -2267,7 +2336,7 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.misfits_refused(k switchbackfn_employees.key) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$
-  SELECT open OR authority = 2 FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer
+  SELECT false OR open OR authority = 2 FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer
 $$;
 
 CREATE FUNCTION switchbackfn_employees.new_gate_name() RETURNS text
@@ -2303,7 +2372,7 @@ BEGIN
     FOR _some IN -- Departed keys come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT array_agg(key ORDER BY n)
 FROM (SELECT ROW(k.*)::"switchbackfn_employees".key AS key,
-             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
+             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
       FROM unnest(_keys) k) numbered
 GROUP BY n / 500 ORDER BY n / 500 LOOP
       PERFORM "switchbackfn_employees".mirror_back(_some);
@@ -2581,7 +2650,7 @@ BEGIN
   IF NOT "switchback_employees".is_at_home('none') THEN
     PERFORM "switchbackfn_employees".make_home(coalesce(_left, ''));
   END IF;
-  PERFORM "switchbackfn_employees".turn_gate();
+  PERFORM "switchbackfn_employees".turn_gate(true);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.nulls_for_objects(_fields jsonb) RETURNS jsonb
@@ -2615,7 +2684,7 @@ BEGIN
     FOR _some IN -- Departed keys come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT array_agg(key ORDER BY n)
 FROM (SELECT ROW(k.*)::"switchbackfn_employees".key AS key,
-             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
+             row_number() OVER (ORDER BY (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1) NULLS FIRST, k."k1") AS n
       FROM unnest(_keys) k) numbered
 GROUP BY n / 500 ORDER BY n / 500 LOOP
       _ignored := "switchbackfn_employees".mirror_forward(_some, "switchbackfn_employees".load_old(_some), _may_postpone);
@@ -2870,7 +2939,7 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
   _fences bigint[] := "switchbackfn_employees".epochs();
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
     _ignored := "switchbackfn_employees".require_confirmed(_keys);
   END IF;
@@ -2878,10 +2947,10 @@ BEGIN
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
     FROM (SELECT k.n, k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1] AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END) AS epoch, v.counter, to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END) AS epoch, v.counter, to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END)::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
@@ -2912,6 +2981,9 @@ BEGIN
     in_new := clock_timestamp() - _began;
     differs := true;
   END;
+  IF false THEN
+    SELECT in_new, in_old INTO in_old, in_new;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.read_facts(OUT facts switchbackfn_employees.fact[], OUT objects oid[], OUT words name[]) RETURNS record
@@ -3214,11 +3286,11 @@ DECLARE
   _fence bigint;
 BEGIN
   SELECT f.epoch, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0),
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0),
          to_json(CASE WHEN f.authority = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_new WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END)::text, f.mark, false
   INTO _fence, _answer.epoch, _answer.counter, _answer.record, _answer.mark, _answer.unsettled
   FROM (-- No row for a call that epochs() turns away.
@@ -3359,35 +3431,32 @@ CREATE FUNCTION switchbackfn_employees.release_0() RETURNS trigger
     AS $$
 #variable_conflict use_column
 DECLARE
-  k "switchbackfn_employees".key := (SELECT ROW(t."id")::"switchbackfn_employees".key FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t);
+  k "switchbackfn_employees".key := (SELECT ROW(t."id")::"switchbackfn_employees".key FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t);
   _outer text;
   _ignored text;
 BEGIN
-  IF NOT (true AND TG_OP = 'DELETE' AND NOT EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]))) THEN
+  IF NOT (true AND TG_OP = 'DELETE' AND NOT EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]))) THEN
     -- The writer may have seen to them itself.
     IF (SELECT open FROM "switchback_employees".fences WHERE slice = 0) THEN
-      IF NOT (EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_1 t, (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) o WHERE t."employee_id" = k.k1 AND (t."employee_id") = (o."id"))) THEN
+      IF NOT (EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t, (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) o WHERE t."employee_id" = k.k1 AND (t."employee_id") = (o."id"))) THEN
         RETURN NULL;
       END IF;
     END IF;
     PERFORM "switchbackfn_employees".note(ARRAY[k], 'released');
     PERFORM "switchbackfn_employees".require_no_delete_action(ARRAY['public.pay_periods']::text[]::regclass[]);
   END IF;
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
-  DELETE FROM "switchbackfn_employees".migration_in_progress_1 t WHERE t."employee_id" = k.k1;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+  DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1;
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   RETURN NULL;
 END $$;
 
@@ -3398,7 +3467,11 @@ CREATE FUNCTION switchbackfn_employees.requested(k switchbackfn_employees.key, _
 DECLARE
   _record "switchbackfn_employees".record;
 BEGIN
--- From _current and _body to _record, which may be another name for _current.
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF _current."id" IS NULL AND _body ?& ARRAY['id', 'name', 'pay_history']::text[] AND _body - ARRAY['id', 'name', 'pay_history']::text[] = '{}' AND NOT (jsonb_typeof(_body -> 'pay_history') IN ('null')) THEN
+  _record := "switchbackfn_employees".populate(_current, _body);
+ELSE
 DECLARE
   _implied jsonb;
   _elements jsonb;
@@ -3428,7 +3501,7 @@ WHEN key = 'pay_history' THEN to_jsonb(_current."pay_history")
     _held := _current;
     IF _is_put THEN
       _held := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
     END IF;
     IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_jsonb(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
@@ -3451,10 +3524,11 @@ IF 'pay_history' = ANY (_unchanged) THEN
     _record."pay_history" := _held."pay_history";
   END IF;
 
-  IF (_record."id" = k.k1) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
 END;
+END IF;
+IF (_record."id" = k.k1) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
   RETURN _record;
 END $_$;
 
@@ -3491,7 +3565,7 @@ DECLARE
   _g "switchbackfn_employees".record;
   _r "switchbackfn_employees".record;
   _knotted boolean := (SELECT NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND "switchbackfn_employees".knotted() IS NOT NULL);
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND "switchbackfn_employees".knotted() IS NOT NULL);
 BEGIN
   FOR _i IN 1 .. cardinality(_keys) LOOP
     _g := _given[_i];
@@ -3579,8 +3653,13 @@ CREATE FUNCTION switchbackfn_employees.require_round_trip(_keys switchbackfn_emp
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := "switchbackfn_employees".require_same(_keys, _records, "switchbackfn_employees".load_new(_keys));
+  _mapped "switchbackfn_employees".record[] := '{}';
+  _ignored text;
 BEGIN
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    _mapped[_i] := _records[_i];
+  END LOOP;
+  _ignored := "switchbackfn_employees".require_same(_keys, _mapped, "switchbackfn_employees".load_new(_keys));
 
 END $$;
 
@@ -3812,37 +3891,40 @@ DECLARE
   _wrote_much boolean;
   _ignored text := "switchbackfn_employees".note_writer();
 BEGIN
-  _named := true;
+  _named := -- No trigger has seen the statement of a lone row begin, so that counts as naming its table. But a cascade's rows may
+-- be taken for strays (moved_rows.sql).
+TG_NAME <> 'switchback_moved_stray_delete'
+    OR strpos(concat(current_setting('switchback.under_way_490336133', true)), concat(TG_OP, pg_trigger_depth() + 1, ')')) = 0;
   _alone := concat(current_setting('switchback.under_way_490336133', true), current_setting('switchback.last_note_490336133', true)) = '';
 
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -3854,7 +3936,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, '{}');
     END LOOP;
@@ -3862,14 +3944,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, '{}');
     END LOOP;
@@ -3877,7 +3959,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -3887,9 +3969,9 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   IF _keys <> '{}' AND "switchbackfn_employees".enter() THEN
 
     IF TG_OP = 'INSERT' THEN
-      _old_side := EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE t."pay_history"::text IS DISTINCT FROM ('[]'::jsonb)::jsonb::text);
+      _old_side := EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE t."pay_history"::text IS DISTINCT FROM ('[]'::jsonb)::jsonb::text);
     ELSIF TG_OP = 'UPDATE' THEN
-      _old_side := EXISTS (SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t EXCEPT SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t);
+      _old_side := EXISTS (SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t EXCEPT SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t);
     ELSE
       _old_side := false;
     END IF;
@@ -3956,45 +4038,49 @@ DECLARE
   _wrote_much boolean;
   _ignored text := "switchbackfn_employees".note_writer();
 BEGIN
-  _named := true;
+  _named := -- No trigger has seen the statement of a lone row begin, so that counts as naming its table. But a cascade's rows may
+-- be taken for strays (moved_rows.sql).
+TG_NAME <> 'switchback_moved_stray_delete'
+    OR strpos(concat(current_setting('switchback.under_way_490336133', true)), concat(TG_OP, pg_trigger_depth() + 1, ')')) = 0;
   _alone := concat(current_setting('switchback.under_way_490336133', true), current_setting('switchback.last_note_490336133', true)) = '';
+
 -- The transition tables have their rows in one order, so this also sees two rows swap their keys.
   IF TG_OP = 'UPDATE' AND current_setting('switchback.updated_490336133', true) IS DISTINCT FROM 'keys' THEN
     _ignored := set_config('switchback.updated_490336133', CASE WHEN EXISTS (
-      SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t)
+      SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t)
       THEN 'keys' WHEN true THEN 'rows' ELSE concat(current_setting('switchback.updated_490336133', true)) END, true);
-  ELSIF TG_NAME = 'switchback_moved_insert' THEN
+  ELSIF TG_LEVEL = 'ROW' AND "switchbackfn_employees".ends_a_move(TG_NAME, TG_RELID) THEN
     _ignored := set_config('switchback.updated_490336133', 'keys', true);
   END IF;
 
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -4006,7 +4092,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -4014,14 +4100,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -4029,7 +4115,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -4040,6 +4126,10 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   ELSIF "switchbackfn_employees".enter() THEN
 
     _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+  _old_side := _named;
+      IF _old_side AND false THEN
+      _ignored := setval('"switchback_employees".old_layout_written_at', (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
+    END IF;
   ELSIF _named THEN
     PERFORM "switchbackfn_employees".refuse_closed(TG_TABLE_NAME);
   ELSE
@@ -4152,6 +4242,12 @@ BEGIN
   RETURN CASE WHEN (SELECT settled FROM "switchbackfn_employees".summary()) THEN '' ELSE 'unsettled' END;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.show_enums() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    AS $$
+BEGIN  END $$;
+
 CREATE FUNCTION switchbackfn_employees.skips_only_redundant_updates(_name text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -4181,9 +4277,9 @@ CREATE FUNCTION switchbackfn_employees.spent(_keys switchbackfn_employees.key[])
     AS $$
 #variable_conflict use_column
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(SELECT v.ctid FROM unnest(_keys) k, LATERAL (SELECT t.ctid, t.epoch FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v
-               WHERE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NULL
+               WHERE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NULL
                  AND v.epoch < (SELECT f.epoch FROM "switchback_employees".fences f WHERE f.slice = (k.k1 / 1 & 15)::integer));
 END $$;
 
@@ -4214,7 +4310,7 @@ BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
          array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[-- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[-- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
@@ -4228,36 +4324,35 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
 SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
-FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees".migration_in_progress_1 t WHERE t."employee_id" = k.k1 OFFSET 0) t) t) h USING ("employee_id", "period")
+FULL JOIN (SELECT t."employee_id", t."period", t."gross", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) t) h USING ("employee_id", "period")
 WHERE w._present IS NULL OR h._present IS NULL OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
   AND ROW(w."gross", w."gross"::text)::text COLLATE "C" <> ROW(h."gross", h."gross"::text)::text OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone1 IS NOT NULL OR _changed1 IS NOT NULL OR _added1 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE AND (_changed1 IS NOT NULL OR _gone1 IS NOT NULL AND _added1 IS NOT NULL) THEN
       IF NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
-        PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND "switchbackfn_employees".has_referred_values('public.pay_periods') THEN
+        PERFORM "switchbackfn_employees".require_values_stay('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id") = (r."employee_id")', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['employee_id', 'period', 'gross']::text[], _changed1 || _added1);
       END IF;
     END IF;
     IF (CASE current_setting('switchback.updated_490336133', true) WHEN 'keys' THEN _gone1 IS NOT NULL OR _changed1 IS NOT NULL
                                                WHEN 'rows' THEN _gone1 IS NOT NULL AND _added1 IS NOT NULL END) THEN
       -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
-      PERFORM "switchbackfn_employees".require_unreferred('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['public.pay_periods']::text[], _gone1, CASE
+      PERFORM "switchbackfn_employees".require_unreferred('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")', ARRAY['public.pay_periods']::text[], _gone1, CASE
         WHEN true OR current_setting('switchback.updated_490336133') = 'keys' OR EXISTS (
-          SELECT FROM unnest(_changed1) r JOIN "switchbackfn_employees".migration_in_progress_1 t ON (t."employee_id", t."period") = (r."employee_id", r."period") JOIN unnest(_added1) a ON (a."employee_id") = (r."employee_id")
+          SELECT FROM unnest(_changed1) r JOIN "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t ON (t."employee_id", t."period") = (r."employee_id", r."period") JOIN unnest(_added1) a ON (a."employee_id") = (r."employee_id")
           WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ARRAY['employee_id', 'period']::text[])) THEN _changed1 END);
     END IF;
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone1 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -4268,13 +4363,13 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
         DECLARE
           r "switchbackfn_employees".row_1 := _gone1[1];
         BEGIN
-          DELETE FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
+          DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) FROM unnest(_gone1) r)
-DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) FROM unnest(_gone1) r)
+DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
 
     END IF;
@@ -4286,11 +4381,11 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
         _possible boolean := true;
       BEGIN
         IF _knotted[2] AND _gone1 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees".migration_in_progress_1', 1, '(t."employee_id", t."period") = (r."employee_id", r."period")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', 1, '(t."employee_id", t."period") = (r."employee_id", r."period")'));
           _expected := _expected + cardinality(_gone1);
         END IF;
         IF _knotted[2] AND _changed1 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_1', list, '(t."employee_id", t."period") = (r."employee_id", r."period")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', list, '(t."employee_id", t."period") = (r."employee_id", r."period")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.pay_periods'))
@@ -4298,7 +4393,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
           FROM "switchbackfn_employees".column_sets(ARRAY['"gross" = r."gross"']::text[], _columns1);
         END IF;
         IF _knotted[2] AND _added1 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_1', '"employee_id", "period", "gross"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '"employee_id", "period", "gross"', 'r."employee_id", r."period", r."gross"', 1 + 3));
           _expected := _expected + cardinality(_added1);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -4318,52 +4414,48 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_1 WHERE ctid = ANY (A
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed1) = 1 AND _columns1[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_1 := _changed1[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t SET "gross" = r."gross" WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
+    END;
+  ELSIF _changed1 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed1) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.pay_periods') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")',
                                                ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1, 'r."employee_id", r."period"');
     ELSIF _columns1[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed1 IS NOT NULL THEN
-      IF cardinality(_changed1) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_1 := _changed1[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_1 t SET "gross" = r."gross" WHERE (t."employee_id", t."period") = (r."employee_id", r."period");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_1 t SET "gross" = r."gross"
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_1 t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) AS _place FROM unnest(_changed1) r OFFSET 0) r
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t SET "gross" = r."gross"
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE (t."employee_id", t."period") = (r."employee_id", r."period")) AS _place FROM unnest(_changed1) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees".migration_in_progress_1', '(t."employee_id", t."period") = (r."employee_id", r."period")',
+      _reached := "switchbackfn_employees".update_columns('public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"', '(t."employee_id", t."period") = (r."employee_id", r."period")',
                                          ARRAY['"gross" = r."gross"']::text[], _changed1, _columns1);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added1 IS NOT NULL THEN
       IF cardinality(_added1) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_1 := _added1[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_1 ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."period", r."gross");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE VALUES (r."employee_id", r."period", r."gross");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_1 ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added1);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" ("employee_id", "period", "gross") OVERRIDING SYSTEM VALUE SELECT r."employee_id", r."period", r."gross" FROM unnest(_added1) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -4384,7 +4476,7 @@ BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
          array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
@@ -4398,23 +4490,22 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
 SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
 SELECT "id", "name", "pay_history" FROM record
 ) q) t) w
-FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 OFFSET 0) t) t) h USING ("id")
+FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) t) h USING ("id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -4425,18 +4516,18 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
         DECLARE
           r "switchbackfn_employees".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id");
+          DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       -- An earlier statement's trigger or cascade may have taken the others.
       IF _written < cardinality(_gone0) THEN
-        PERFORM "switchbackfn_employees".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id"));
+        PERFORM "switchbackfn_employees".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id"));
       END IF;
     END IF;
       END IF;
@@ -4447,11 +4538,11 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees".migration_in_progress_0', 1, '(t."id") = (r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 1, '(t."id") = (r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_0', list, '(t."id") = (r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', list, '(t."id") = (r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.employees'))
@@ -4459,7 +4550,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
           FROM "switchbackfn_employees".column_sets(ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_0', '"id", "name", "pay_history"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '"id", "name", "pay_history"', 'r."id", r."name", r."pay_history"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -4479,30 +4571,26 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                                ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
-CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                          ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
@@ -4512,30 +4600,30 @@ WHERE t.ctid = r._place;
         WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_employees".skips_only_redundant_updates('public.employees')
-               FROM (SELECT t."id", t."name", t."pay_history" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (w."id")) h) IS NOT TRUE;
+               FROM (SELECT t."id", t."name", t."pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (w."id")) h) IS NOT TRUE;
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT r."id", r."name", r."pay_history" FROM unnest(_added0) r;
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       IF _written < cardinality(_added0) THEN
         PERFORM "switchbackfn_employees".refuse_cancelled();
       END IF;
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -4555,7 +4643,7 @@ DECLARE
 BEGIN
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
   FOR _difference IN SELECT ROW("id", w."name", w."pay_history")::"switchbackfn_employees".row_0 AS _row, w._present AS _wanted, h._present AS _held, CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit END AS _columns
                      FROM -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
@@ -4565,7 +4653,7 @@ SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb 
 SELECT "id", "name", "pay_history" FROM record
 ) q) t) w
 FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "id", "name", "pay_history" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
+SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR
 -- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
@@ -4582,17 +4670,16 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
   END LOOP;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -4603,18 +4690,18 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history")) LOOP
         DECLARE
           r "switchbackfn_employees".row_0 := _gone0[1];
         BEGIN
-          DELETE FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id");
+          DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id");
         END;
       ELSE
         -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
 -- Inside the DELETE, a column of the table could take the variable's place.
-WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) FROM unnest(_gone0) r)
-DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (ARRAY(TABLE _places));
+WITH _places AS (SELECT (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) FROM unnest(_gone0) r)
+DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE ctid = ANY (ARRAY(TABLE _places));
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       -- An earlier statement's trigger or cascade may have taken the others.
       IF _written < cardinality(_gone0) THEN
-        PERFORM "switchbackfn_employees".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id"));
+        PERFORM "switchbackfn_employees".refuse_cancelled() FROM unnest(_gone0) r WHERE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id"));
       END IF;
     END IF;
       END IF;
@@ -4625,11 +4712,11 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         _possible boolean := true;
       BEGIN
         IF _knotted[1] AND _gone0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees".migration_in_progress_0', 1, '(t."id") = (r."id")'));
+          _parts := array_append(_parts, format('DELETE FROM %s t USING unnest($%s) r WHERE %s', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 1, '(t."id") = (r."id")'));
           _expected := _expected + cardinality(_gone0);
         END IF;
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_0', list, '(t."id") = (r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', list, '(t."id") = (r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.employees'))
@@ -4637,7 +4724,8 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
           FROM "switchbackfn_employees".column_sets(ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_0', '"id", "name", "pay_history"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '"id", "name", "pay_history"', 'r."id", r."name", r."pay_history"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -4657,30 +4745,26 @@ DELETE FROM "switchbackfn_employees".migration_in_progress_0 WHERE ctid = ANY (A
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                                ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
-CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                          ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
@@ -4690,30 +4774,30 @@ WHERE t.ctid = r._place;
         WHERE (SELECT bit_count(asked.columns & array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit) = 0 OR "switchbackfn_employees".skips_only_redundant_updates('public.employees')
-               FROM (SELECT t."id", t."name", t."pay_history" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (w."id")) h) IS NOT TRUE;
+               FROM (SELECT t."id", t."name", t."pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (w."id")) h) IS NOT TRUE;
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT r."id", r."name", r."pay_history" FROM unnest(_added0) r;
       END IF;
       GET DIAGNOSTICS _written = ROW_COUNT;
       IF _written < cardinality(_added0) THEN
         PERFORM "switchbackfn_employees".refuse_cancelled();
       END IF;
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -4734,7 +4818,7 @@ BEGIN
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
          array_agg(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN array_to_string(ARRAY[w."name" IS DISTINCT FROM h."name", -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text]::boolean[]::integer[], '')::varbit END) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
@@ -4748,23 +4832,22 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
 SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
 SELECT "id", "name", "pay_history" FROM record
 ) q) t) w
-FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 OFFSET 0) t) t) h USING ("id")
+FULL JOIN (SELECT t."id", t."name", t."pay_history", true AS _present FROM (SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) t) h USING ("id")
 WHERE w._present IS NULL OR h._present IS NULL OR w."name" IS DISTINCT FROM h."name" OR -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
   AND ROW(w."pay_history", w."pay_history"::text)::text COLLATE "C" <> ROW(h."pay_history", h."pay_history"::text)::text OFFSET 0) d, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
   IF _gone0 IS NOT NULL OR _changed0 IS NOT NULL OR _added0 IS NOT NULL THEN
 
-    _outer := current_setting('switchback.storing', true);
+    _outer := concat(current_setting('switchback.under_way_490336133', true), '|', current_setting('switchback.storing', true));
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-    _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    IF _seen_plain IS NOT TRUE OR false OR _gone0 IS NOT NULL THEN
     IF _seen_plain IS NOT TRUE THEN
       SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".knotted() END INTO _knotted;
     END IF;
     -- First those of the other tables, and then those that the one statement has left.
     FOR _pass IN 1 .. 2 LOOP
@@ -4782,7 +4865,7 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
       BEGIN
 
         IF _knotted[1] AND _changed0 IS NOT NULL THEN
-          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees".migration_in_progress_0', list, '(t."id") = (r."id")', format(
+          SELECT _parts || array_agg("switchbackfn_employees".update_of('"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', list, '(t."id") = (r."id")', format(
                    '(SELECT (g.wanted).* FROM (SELECT unnest($%s) AS wanted, unnest($%s) AS columns) g WHERE g.columns = %L)',
                    1 + 1, 1 + 2, columns))), _expected + coalesce(sum(size), 0),
                  _possible AND NOT (count(*) > 1 AND "switchbackfn_employees".has_statement_triggers_on_columns('public.employees'))
@@ -4790,7 +4873,8 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
           FROM "switchbackfn_employees".column_sets(ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _columns0);
         END IF;
         IF _knotted[1] AND _added0 IS NOT NULL THEN
-          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM unnest($%s)', '"switchbackfn_employees".migration_in_progress_0', '"id", "name", "pay_history"', 1 + 3));
+          _parts := array_append(_parts, format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($%s) r',
+                                                '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '"id", "name", "pay_history"', 'r."id", r."name", r."pay_history"', 1 + 3));
           _expected := _expected + cardinality(_added0);
         END IF;
         -- More parts than this would take the planner too much memory.
@@ -4810,54 +4894,50 @@ NOT record_image_eq(ROW(w."pay_history"), ROW(h."pay_history"))
         END IF;
       END;
     END LOOP;
+    END IF;
+  IF cardinality(_changed0) = 1 AND _columns0[1] IS NULL THEN
+    DECLARE
+      r "switchbackfn_employees".row_0 := _changed0[1];
+    BEGIN
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
+    END;
+  ELSIF _changed0 IS NOT NULL THEN
     _reached := true;
     IF cardinality(_changed0) > 1 AND (true OR current_setting('switchback.parking_490336133', true) = 'on') IS TRUE AND "switchbackfn_employees".has_unique_rules('public.employees') THEN
-      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_in_some_order('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                                ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0, 'r."id"');
     ELSIF _columns0[1] IS NULL THEN
--- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
-    IF _changed0 IS NOT NULL THEN
-      IF cardinality(_changed0) = 1 THEN
-        DECLARE
-          r "switchbackfn_employees".row_0 := _changed0[1];
-        BEGIN
-          UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
-CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END WHERE (t."id") = (r."id");
-        END;
-      ELSE
-        UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+      UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."name" = r."name" THEN t."name" ELSE r."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(r."pay_history"::jsonb)) THEN t."pay_history" ELSE r."pay_history" END
-FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees".migration_in_progress_0 t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
+FROM (SELECT r.*, (SELECT t.ctid FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE (t."id") = (r."id")) AS _place FROM unnest(_changed0) r OFFSET 0) r
 WHERE t.ctid = r._place;
-      END IF;
-
-    END IF;
     ELSE
-      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees".migration_in_progress_0', '(t."id") = (r."id")',
+      _reached := "switchbackfn_employees".update_columns('public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', '(t."id") = (r."id")',
                                          ARRAY['"name" = r."name"', '"pay_history" = r."pay_history"']::text[], _changed0, _columns0);
     END IF;
     IF NOT _reached THEN
 
     END IF;
+  END IF;
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
     IF _added0 IS NOT NULL THEN
       IF cardinality(_added0) = 1 THEN
         DECLARE
           r "switchbackfn_employees".row_0 := _added0[1];
         BEGIN
-          INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
+          INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (r."id", r."name", r."pay_history");
         END;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_0 ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added0);
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE SELECT r."id", r."name", r."pay_history" FROM unnest(_added0) r;
       END IF;
 
     END IF;
-    _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+    _ignored := concat(concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
-       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
-    _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), set_config('switchback.under_way_490336133', split_part(_outer, '|', 1), true),
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
 END $_$;
 
@@ -4880,7 +4960,7 @@ DECLARE
   _roots integer := cardinality(_keys);
   _records "switchbackfn_employees".record[];
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0', 'public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF EXISTS (SELECT FROM "switchback_employees".misfits) THEN
     _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_employees".key FROM unnest(_keys) k
                    WHERE (SELECT true FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) IS NULL);
@@ -4896,15 +4976,15 @@ BEGIN
     );
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
   RETURN ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."id") > (_after."k1") AND (t."id") <= (_upto."k1") )
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."id") > (_after."k1") )
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."id") <= (_upto."k1") )
-UNION ALL (SELECT t."id" FROM "switchbackfn_employees".migration_in_progress_0 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t WHERE (t."id") IS NOT NULL
+(SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."id") > (_after."k1") AND (t."id") <= (_upto."k1") )
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."id") > (_after."k1") )
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."id") <= (_upto."k1") )
+UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t WHERE (t."id") IS NOT NULL
 UNION SELECT ROW(t."employee_id")::"switchbackfn_employees".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t."employee_id" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
-UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
-UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees".migration_in_progress_1 t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t WHERE (t."employee_id") IS NOT NULL);
+(SELECT t."employee_id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") > (_after."k1") AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id") > (_after."k1") )
+UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id") <= (_upto."k1") )
+UNION ALL (SELECT t."employee_id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )) t WHERE (t."employee_id") IS NOT NULL);
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.table_with_keyless_rows() RETURNS text
@@ -5048,13 +5128,17 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_employees.turn_gate() RETURNS void
+CREATE FUNCTION switchbackfn_employees.turn_gate(_whole boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     AS $_$
 DECLARE
   _gate text;
 BEGIN
   PERFORM pg_advisory_xact_lock(1398227488, 490336133);
+  IF NOT _whole THEN
+    EXECUTE format('ALTER DOMAIN %s.latch RENAME CONSTRAINT %s TO %I', '"switchbacksql_employees"', "switchbackfn_employees".latch(), gen_random_uuid());
+    RETURN;
+  END IF;
   FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$' LOOP
     EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, "switchbackfn_employees".new_gate_name());
@@ -5279,29 +5363,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_delete_0() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5310,7 +5378,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.pay_periods']::text[]);
@@ -5325,29 +5393,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_delete_1() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5356,7 +5408,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.employees']::text[]);
@@ -5379,29 +5431,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_insert_0() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5410,7 +5446,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.pay_periods']::text[]);
@@ -5425,29 +5461,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_insert_1() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5456,7 +5476,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.employees']::text[]);
@@ -5471,29 +5491,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_update_0() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees".migration_in_progress_0']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_0 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5502,7 +5506,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.pay_periods']::text[]);
@@ -5517,29 +5521,13 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.vet_update_1() RETURNS trigger
     LANGUAGE plpgsql STABLE SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
     AS $$
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[];
   _is_outer boolean;
 BEGIN
-  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees".migration_in_progress_1']::text[]) FROM (SELECT FROM "switchbackfn_employees".migration_in_progress_1 WHERE false) locked LIMIT 0;
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5548,7 +5536,7 @@ BEGIN
     FOR _keys IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       IF _is_outer THEN
         PERFORM "switchbackfn_employees".require_unloaded(_keys, ARRAY['public.employees']::text[]);
@@ -5594,10 +5582,6 @@ BEGIN
   END IF;
   RETURN _value;
 END $_$;
-
-CREATE FUNCTION switchbackfn_employees.without_entry(_entries text, _entry text) RETURNS text
-    LANGUAGE sql IMMUTABLE
-    RETURN regexp_replace(_entries, _entry, ''::text, 'q'::text);
 
 CREATE FUNCTION switchbackfn_employees.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
     LANGUAGE plpgsql IMMUTABLE ROWS 20
@@ -5664,17 +5648,17 @@ BEGIN
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _bypass := "switchbackfn_employees".begin_vetting(_all, ARRAY['public.employees', 'public.pay_periods']::text[]);
   END IF;
 
   SELECT array_agg(ROW(k."k1", n, round, kind, epoch, k.epoch IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1], body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::"switchbackfn_employees".operation ORDER BY k1),
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".deferred_triggers() END
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END
   INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1 ORDER BY n) ELSE n END AS round
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1 ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(k1, kind, epoch, body, if_match, if_none_match, n)) k;
 
@@ -5683,7 +5667,7 @@ BEGIN
     PERFORM "switchbackfn_employees".lock_partitioned_root(ROW(k."k1")) FROM unnest(_asked) k WHERE NOT k.stale;
   ELSE
     PERFORM count(*) FROM unnest(_asked) k,
-      LATERAL (SELECT FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
+      LATERAL (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND NOT k.stale FOR NO KEY UPDATE) locked;
   END IF;
 
   FOR _operations IN SELECT array_agg(o ORDER BY k1) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
@@ -5692,7 +5676,7 @@ BEGIN
            array_agg(ROW(k."k1")::"switchbackfn_employees".key) FILTER (WHERE applies),
            array_agg(CASE WHEN kind <> 'DELETE' THEN "switchbackfn_employees".requested(
              ROW(k."k1")::"switchbackfn_employees".key, CASE WHEN kind = 'PATCH' THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
@@ -5707,13 +5691,13 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true,
                 LATERAL (SELECT CASE WHEN false THEN "switchbackfn_employees".has_partitioned_root(ROW(k."k1"))
-                                     ELSE (SELECT true FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL END
+                                     ELSE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL END
                          OFFSET 0) root(present),
                 LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
 ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
                      AND "switchbackfn_employees".tags_stand()
                 THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0) THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
@@ -5745,14 +5729,14 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
     _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
     IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
       _shared_only := "switchbackfn_employees".keeping_new_rows(_keys, _given);
     END IF;
     _ignored := CASE cardinality(_keys) WHEN 1 THEN "switchbackfn_employees".store_old_one(_keys[1], _given[1]) ELSE "switchbackfn_employees".store_old(_keys, _given) END;
     IF _deferred IS NOT NULL AND NOT _atomic THEN
       _ignored := "switchbackfn_employees".fire_deferred(_deferred);
     END IF;
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
+    _ignored := set_config('switchback.under_way_490336133', regexp_replace(current_setting('switchback.under_way_490336133'), '[(]storing [0-9]*[)]', ''), true);
     IF current_setting('switchback.last_note_490336133', true) <> '' THEN
       _ignored := "switchbackfn_employees".mirror_noted(false, ARRAY(SELECT unnest(_keys) EXCEPT SELECT unnest(_shared_only)));
     END IF;
@@ -5764,7 +5748,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
   END IF;
     -- Mirroring may have set off triggers on the new tables, and the reply must show what they write.
     IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
       IF _deferred IS NOT NULL AND NOT _atomic THEN
         _ignored := "switchbackfn_employees".fire_deferred(_deferred);
       END IF;
@@ -5795,11 +5779,11 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
       FROM unnest(_unfinished) u
       LEFT JOIN (SELECT k1, max(n) AS n FROM unnest(_asked) GROUP BY k1) k USING (n)
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1))::text AS record FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
   END IF;
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _ignored := "switchbackfn_employees".end_vetting(_bypass::refcursor);
   END IF;
   -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
@@ -5834,8 +5818,8 @@ DECLARE
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
-"switchbackfn_employees".is_quiet('public.employees') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0)), -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))
+"switchbackfn_employees".is_quiet('public.employees') AND true AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)")), -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))
   INTO _fence, _answer.mark, _quiet, _bypassed FROM (-- No row for a call that epochs() turns away.
 SELECT f.epoch, NULL::bigint AS mark, f.authority
 FROM "switchback_employees".fences f, "switchback_employees".boot, "switchback_employees".state
@@ -5848,7 +5832,7 @@ WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postma
 
   IF _bypassed THEN
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _bypass := "switchbackfn_employees".begin_vetting(ARRAY[k], ARRAY['public.employees', 'public.pay_periods']::text[]);
   END IF;
   END IF;
@@ -5856,7 +5840,7 @@ WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postma
   -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
   IF NOT (true AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
     IF _quiet AND _kind = 'PATCH' AND _if_match IS NULL AND _if_none_match IS NULL THEN
-      SELECT t."id", t."name", t."pay_history" INTO _given FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+      SELECT t."id", t."name", t."pay_history" INTO _given FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
     END IF;
     IF _given."id" IS NULL THEN
     _answer := "switchbackfn_employees".decide(_answer, k, _kind, _if_match, _if_none_match);
@@ -5866,13 +5850,17 @@ WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postma
 
       IF _kind = 'PATCH' THEN
         _given := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
       END IF;
     END IF;
   END IF;
   IF _kind <> 'DELETE' THEN
--- From _current and _body to _record, which may be another name for _current.
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF _current."id" IS NULL AND _body ?& ARRAY['id', 'name', 'pay_history']::text[] AND _body - ARRAY['id', 'name', 'pay_history']::text[] = '{}' AND NOT (jsonb_typeof(_body -> 'pay_history') IN ('null')) THEN
+  _record := "switchbackfn_employees".populate(_current, _body);
+ELSE
 DECLARE
   _implied jsonb;
   _elements jsonb;
@@ -5902,7 +5890,7 @@ WHEN key = 'pay_history' THEN to_jsonb(_current."pay_history")
     _held := _current;
     IF _is_put THEN
       _held := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
     END IF;
     IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_jsonb(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
@@ -5925,10 +5913,11 @@ IF 'pay_history' = ANY (_unchanged) THEN
     _record."pay_history" := _held."pay_history";
   END IF;
 
-  IF (_record."id" = k.k1) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
 END;
+END IF;
+IF (_record."id" = k.k1) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
   END IF;
 -- Where only the root row is to be written, these take the place of store_old. _stored is null until the row has been written, and false if it
 -- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
@@ -5939,7 +5928,7 @@ END;
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
-    UPDATE "switchbackfn_employees".migration_in_progress_0 t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+    UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
 CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(_given."pay_history"::jsonb)) THEN t."pay_history" ELSE _given."pay_history" END WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND record_image_ne(ROW(t."name", t."pay_history"), ROW(_given."name", _given."pay_history"))
     RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
@@ -5969,7 +5958,7 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
     _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
     IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
       _shared_only := "switchbackfn_employees".keeping_new_rows(ARRAY[k], ARRAY[_given]);
     END IF;
     IF _quiet AND _answer.outcome <> 'UPDATED' THEN
@@ -5979,10 +5968,10 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
       IF _kind = 'DELETE' THEN
-        DELETE FROM "switchbackfn_employees".migration_in_progress_0 t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]);
+        DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]);
         _stored := false;
       ELSE
-        INSERT INTO "switchbackfn_employees".migration_in_progress_0 AS t ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (_given."id", _given."name", _given."pay_history") RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" AS t ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (_given."id", _given."name", _given."pay_history") RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
         _stored := FOUND AND _stored;
       END IF;
     _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
@@ -5995,9 +5984,9 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
     END IF;
     IF _stored IS NOT TRUE THEN
       PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     END IF;
-    _ignored := set_config('switchback.under_way_490336133', "switchbackfn_employees".without_entry(current_setting('switchback.under_way_490336133', true), pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')')), true);
+    _ignored := set_config('switchback.under_way_490336133', regexp_replace(current_setting('switchback.under_way_490336133'), '[(]storing [0-9]*[)]', ''), true);
     IF current_setting('switchback.last_note_490336133', true) <> '' THEN
       _ignored := "switchbackfn_employees".mirror_noted(false, ARRAY(SELECT unnest(ARRAY[k]) EXCEPT SELECT unnest(_shared_only)));
     END IF;
@@ -6006,7 +5995,7 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
       -- The version is read again because a user's trigger that writes the record raises it too.
       SELECT epoch, counter, (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) AS record INTO _found FROM "switchback_employees".versions t WHERE t."k1" = k.k1 AND true;
       _answer.epoch := _found.epoch;
       _answer.counter := _found.counter;
@@ -6020,20 +6009,20 @@ SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchba
   END IF;
   -- Each such condition is a statement, so one stands for both.
   IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) OR -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) OR -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
   -- As in routed.sql.
   IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1)))) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
     PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17]]
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
     _after := ("switchbackfn_employees".load_mirrored(ARRAY[k], ARRAY[_after]))[1];
     SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1;
   END IF;
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
-("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees".migration_in_progress_0 UNION ALL SELECT FROM "switchbackfn_employees".migration_in_progress_1))) THEN
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _ignored := "switchbackfn_employees".end_vetting(_bypass::refcursor);
   END IF;
   END IF;
@@ -6103,7 +6092,7 @@ BEGIN
       k "switchbackfn_employees".key;
     BEGIN
       SELECT ROW(n."id")::"switchbackfn_employees".key AS _key, f.epoch AS _epoch, f.open AND NOT record_image_eq(ROW(o."pay_history"), ROW(n."pay_history")) AS _old_side INTO _found
-      FROM (SELECT * FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t LIMIT 1) o, (SELECT * FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t LIMIT 1) n,
+      FROM (SELECT * FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t LIMIT 1) o, (SELECT * FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t LIMIT 1) n,
            LATERAL (SELECT (ROW(n."id")::"switchbackfn_employees".key).*) k, LATERAL (SELECT epoch, open FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer OFFSET 0) f
       WHERE record_image_eq(ROW(o."id"), ROW(n."id")) AND (k."k1") IS NOT NULL AND NOT EXISTS (SELECT FROM old_rows OFFSET 1) AND NOT (NOT EXISTS (SELECT FROM "switchback_employees".boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND "switchback_employees".is_at_home(token)));
       IF FOUND THEN
@@ -6116,11 +6105,9 @@ BEGIN
         INSERT INTO "switchback_employees".versions AS v VALUES (k."k1", _found._epoch, 1, 2)
         ON CONFLICT (k1) DO UPDATE
   SET epoch = greatest(v.epoch, excluded.epoch), counter = v.counter OPERATOR(pg_catalog.+) 1, mirrored = excluded.mirrored;
-        IF NOT false THEN
-          _ignored := "switchbackfn_employees".mirror_one(k, (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+        _ignored := "switchbackfn_employees".mirror_one(k, (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1), true);
-        END IF;
   IF current_setting('switchback.last_note_490336133', true) <> '' AND concat(current_setting('switchback.under_way_490336133', true)) = '' THEN
     _ignored := "switchbackfn_employees".mirror_noted(true);
   END IF;
@@ -6129,33 +6116,33 @@ SELECT * FROM "switchbackfn_employees".migration_in_progress_old WHERE "switchba
     END;
   END IF;
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -6167,7 +6154,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, '{}');
     END LOOP;
@@ -6175,14 +6162,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, '{}');
     END LOOP;
@@ -6190,7 +6177,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -6200,9 +6187,9 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   IF _keys <> '{}' AND "switchbackfn_employees".enter() THEN
 
     IF TG_OP = 'INSERT' THEN
-      _old_side := EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t WHERE t."pay_history"::text IS DISTINCT FROM ('[]'::jsonb)::jsonb::text);
+      _old_side := EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE t."pay_history"::text IS DISTINCT FROM ('[]'::jsonb)::jsonb::text);
     ELSIF TG_OP = 'UPDATE' THEN
-      _old_side := EXISTS (SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t EXCEPT SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_0 IS NULL) t);
+      _old_side := EXISTS (SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t EXCEPT SELECT ROW(t."id", t."pay_history")::text FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t);
     ELSE
       _old_side := false;
     END IF;
@@ -6271,43 +6258,44 @@ DECLARE
 BEGIN
   _named := "switchbackfn_employees".end_statement(TG_RELID, TG_OP);
   _alone := concat(current_setting('switchback.under_way_490336133', true), current_setting('switchback.last_note_490336133', true)) = '';
+
 -- The transition tables have their rows in one order, so this also sees two rows swap their keys.
   IF TG_OP = 'UPDATE' AND current_setting('switchback.updated_490336133', true) IS DISTINCT FROM 'keys' THEN
     _ignored := set_config('switchback.updated_490336133', CASE WHEN EXISTS (
-      SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t)
+      SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."period")::text FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t)
       THEN 'keys' WHEN true THEN 'rows' ELSE concat(current_setting('switchback.updated_490336133', true)) END, true);
-  ELSIF TG_NAME = 'switchback_moved_insert' THEN
+  ELSIF TG_LEVEL = 'ROW' AND "switchbackfn_employees".ends_a_move(TG_NAME, TG_RELID) THEN
     _ignored := set_config('switchback.updated_490336133', 'keys', true);
   END IF;
 
   IF TG_OP = 'INSERT' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
-    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
+    _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
+SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   END IF;
@@ -6319,7 +6307,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -6327,14 +6315,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -6342,7 +6330,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     FOR _noted IN -- Keys that no row has any more come first: a record whose key changed must give up its unique values before it takes them again.
 SELECT pg_catalog.array_agg(ROW(k1)::"switchbackfn_employees".key ORDER BY n)
 FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY last_age, k1) AS n FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
-SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees".migration_in_progress_1 IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
+SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_age FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true)) written ORDER BY k1, age) k) numbered
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
       PERFORM "switchbackfn_employees".note_unfenced(_noted, _noted);
     END LOOP;
@@ -6353,6 +6341,10 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   ELSIF "switchbackfn_employees".enter() THEN
 
     _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+  _old_side := _named;
+      IF _old_side AND false THEN
+      _ignored := setval('"switchback_employees".old_layout_written_at', (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
+    END IF;
   ELSIF _named THEN
     PERFORM "switchbackfn_employees".refuse_closed(TG_TABLE_NAME);
   ELSE
@@ -6480,7 +6472,9 @@ CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boole
     SET plan_cache_mode TO 'force_generic_plan'
     AS $$
 BEGIN
-  RETURN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".has_unsettled(links);
+  -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".has_unsettled(links)
+              THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
 CREATE AGGREGATE switchbacksql_employees.begin(text) (
@@ -6661,6 +6655,14 @@ CREATE TABLE switchback_employees.unfenced (
     existed boolean,
     run timestamp with time zone
 );
+
+CREATE TABLE switchback_employees.unvalidated (
+    relation text NOT NULL,
+    name text NOT NULL,
+    statement text
+);
+
+ALTER TABLE ONLY switchback_employees.unvalidated REPLICA IDENTITY FULL;
 
 CREATE TABLE switchback_employees.versions (
     k1 bigint NOT NULL,
@@ -6899,7 +6901,7 @@ CREATE TABLE switchbackfn_employees.carried (
     make text
 );
 
-CREATE VIEW switchbackfn_employees.migration_in_progress_0 WITH (security_invoker='true') AS
+CREATE VIEW switchbackfn_employees."wait for contract of split-pay-history, or see amend (0)" WITH (security_invoker='true') AS
  SELECT employees.id,
     employees.name,
     employees.pay_history,
@@ -6907,7 +6909,7 @@ CREATE VIEW switchbackfn_employees.migration_in_progress_0 WITH (security_invoke
     employees.tableoid
    FROM public.employees;
 
-CREATE VIEW switchbackfn_employees.migration_in_progress_1 WITH (security_invoker='true') AS
+CREATE VIEW switchbackfn_employees."wait for contract of split-pay-history, or see amend (1)" WITH (security_invoker='true') AS
  SELECT pay_periods.employee_id,
     pay_periods.period,
     pay_periods.gross,
@@ -6917,8 +6919,8 @@ CREATE VIEW switchbackfn_employees.migration_in_progress_1 WITH (security_invoke
 
 CREATE VIEW switchbackfn_employees.migration_in_progress_columns WITH (security_invoker='true') AS
  SELECT true AS pinned
-   FROM switchbackfn_employees.migration_in_progress_0,
-    switchbackfn_employees.migration_in_progress_1;
+   FROM switchbackfn_employees."wait for contract of split-pay-history, or see amend (0)",
+    switchbackfn_employees."wait for contract of split-pay-history, or see amend (1)";
 
 CREATE VIEW switchbackfn_employees.migration_in_progress_tables WITH (security_invoker='true') AS
  SELECT true AS pinned
@@ -6939,8 +6941,16 @@ CREATE VIEW switchbackfn_employees.changed_columns AS
             p.definition AS type,
             p.place,
                 CASE
-                    WHEN (to_regclass((('"switchbackfn_employees"'::text || '.migration_in_progress_'::text) || (array_position(ARRAY['public.employees'::text, 'public.pay_periods'::text], p.holder) - 1))) IS NULL) THEN p.name
-                    ELSE (p.place)::text
+                    WHEN (((array_position(ARRAY['public.employees'::text, 'public.pay_periods'::text], p.holder) - 1))::text = ANY (ARRAY( SELECT v.pinned
+                       FROM ( SELECT c.oid,
+                                c.relname,
+                                pinned.pinned
+                               FROM ((unnest(ARRAY['"switchbackfn_employees"'::text]) name(name)
+                                 JOIN pg_depend d ON (((d.refclassid = ('pg_namespace'::regclass)::oid) AND (d.refobjid = (to_regnamespace(name.name))::oid))))
+                                 JOIN pg_class c ON ((((d.classid = ('pg_class'::regclass)::oid) AND (d.objid = c.oid)) AND (c.relkind = 'v'::"char")))),
+                                LATERAL "substring"((c.relname)::text, '(?: [(]|^migration_in_progress_)([0-9]+|old|new|columns|tables)[)]?$'::text) pinned(pinned)
+                              WHERE (pinned.pinned IS NOT NULL)) v))) THEN (p.place)::text
+                    ELSE p.name
                 END AS match
            FROM ( SELECT false AS present,
                     agreed.holder,
@@ -7073,34 +7083,11 @@ CREATE TABLE switchbackfn_employees.known OF switchbackfn_employees.fact;
 
 ALTER TABLE ONLY switchbackfn_employees.known REPLICA IDENTITY FULL;
 
-CREATE VIEW switchbackfn_employees.migration_in_progress_new WITH (security_invoker='true') AS
- SELECT r.id,
-    r.name,
-    r.pay_history
-   FROM ( SELECT e.id,
-            e.name,
-            to_jsonb(ARRAY( SELECT p.*::record AS p
-                   FROM ( SELECT pay_periods.period,
-                            pay_periods.gross
-                           FROM public.pay_periods
-                          WHERE (pay_periods.employee_id = e.id)) p
-                  ORDER BY p.period)) AS pay_history
-           FROM public.employees e) r;
-
-CREATE VIEW switchbackfn_employees.migration_in_progress_old WITH (security_invoker='true') AS
- SELECT r.id,
-    r.name,
-    r.pay_history
-   FROM ( SELECT employees.id,
-            employees.name,
-            employees.pay_history
-           FROM public.employees) r;
-
-CREATE TABLE switchbackfn_employees.migration_in_progress_uses_this_column (
+CREATE TABLE switchbackfn_employees."migration split-pay-history uses this column" (
     id integer
 );
 
-ALTER TABLE ONLY switchbackfn_employees.migration_in_progress_uses_this_column REPLICA IDENTITY FULL;
+ALTER TABLE ONLY switchbackfn_employees."migration split-pay-history uses this column" REPLICA IDENTITY FULL;
 
 CREATE TABLE switchbackfn_employees.notes (
     previous tid,
@@ -7192,10 +7179,33 @@ CREATE VIEW switchbackfn_employees.triggers AS
     pg_trigger g
   WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
 
+CREATE VIEW switchbackfn_employees."wait for contract of split-pay-history, or see amend (new)" WITH (security_invoker='true') AS
+ SELECT r.id,
+    r.name,
+    r.pay_history
+   FROM ( SELECT e.id,
+            e.name,
+            to_jsonb(ARRAY( SELECT p.*::record AS p
+                   FROM ( SELECT pay_periods.period,
+                            pay_periods.gross
+                           FROM public.pay_periods
+                          WHERE (pay_periods.employee_id = e.id)) p
+                  ORDER BY p.period)) AS pay_history
+           FROM public.employees e) r;
+
+CREATE VIEW switchbackfn_employees."wait for contract of split-pay-history, or see amend (old)" WITH (security_invoker='true') AS
+ SELECT r.id,
+    r.name,
+    r.pay_history
+   FROM ( SELECT employees.id,
+            employees.name,
+            employees.pay_history
+           FROM public.employees) r;
+
 CREATE VIEW switchbackgate_employees_xxxxxxx.gate AS
  SELECT;
 
-ALTER TABLE ONLY switchbackfn_employees.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_employees.migration_in_progress_uses_this_column DEFAULT;
+ALTER TABLE ONLY switchbackfn_employees.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_employees."migration split-pay-history uses this column" DEFAULT;
 
 ALTER TABLE ONLY switchback_employees.arrivals
     ADD CONSTRAINT arrivals_pkey PRIMARY KEY (partition);

@@ -68,35 +68,35 @@ CREATE TRIGGER "0_switchback_release_deleted" AFTER DELETE ON public.employees F
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER "0_switchback_release_deleted";
 
-CREATE TRIGGER switchback_delete AFTER DELETE ON public.employees REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_0();
+CREATE TRIGGER switchback_delete AFTER DELETE ON public.employees REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_delete;
 
-CREATE TRIGGER switchback_delete AFTER DELETE ON public.leave_requests REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+CREATE TRIGGER switchback_delete AFTER DELETE ON public.leave_requests REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (switchbackfn_leave_requests.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
 
 ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_delete;
 
-CREATE TRIGGER switchback_delete AFTER DELETE ON public.pay_periods REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_1();
+CREATE TRIGGER switchback_delete AFTER DELETE ON public.pay_periods REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_delete;
 
-CREATE TRIGGER switchback_insert AFTER INSERT ON public.employees REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_0();
+CREATE TRIGGER switchback_insert AFTER INSERT ON public.employees REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_insert;
 
-CREATE TRIGGER switchback_insert AFTER INSERT ON public.leave_requests REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+CREATE TRIGGER switchback_insert AFTER INSERT ON public.leave_requests REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_leave_requests.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
 
 ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_insert;
 
-CREATE TRIGGER switchback_insert AFTER INSERT ON public.pay_periods REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_1();
+CREATE TRIGGER switchback_insert AFTER INSERT ON public.pay_periods REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_insert;
 
-CREATE TRIGGER switchback_statement BEFORE INSERT OR DELETE OR UPDATE ON public.employees FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.begin_statement();
+CREATE TRIGGER switchback_statement BEFORE INSERT OR DELETE OR UPDATE ON public.employees FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.begin_statement();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_statement;
 
-CREATE TRIGGER switchback_statement BEFORE INSERT OR DELETE OR UPDATE ON public.pay_periods FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.begin_statement();
+CREATE TRIGGER switchback_statement BEFORE INSERT OR DELETE OR UPDATE ON public.pay_periods FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.begin_statement();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_statement;
 
@@ -112,51 +112,63 @@ CREATE TRIGGER switchback_truncate BEFORE TRUNCATE ON public.pay_periods FOR EAC
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_truncate;
 
-CREATE TRIGGER switchback_unseen AFTER INSERT OR DELETE OR UPDATE ON public.employees FOR EACH ROW WHEN (switchbackfn_employees.passes_statement_triggers('public.employees'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_0();
+CREATE TRIGGER switchback_unseen AFTER INSERT OR UPDATE ON public.employees FOR EACH ROW WHEN (switchbackfn_employees.is_unseen_0('public.employees'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_unseen;
 
-CREATE TRIGGER switchback_unseen AFTER INSERT OR DELETE OR UPDATE ON public.leave_requests FOR EACH ROW WHEN (switchbackfn_leave_requests.passes_statement_triggers('public.leave_requests'::regclass)) EXECUTE FUNCTION switchbackfn_leave_requests.row_written_0();
+CREATE TRIGGER switchback_unseen AFTER INSERT OR UPDATE ON public.leave_requests FOR EACH ROW WHEN (switchbackfn_leave_requests.is_unseen_0('public.leave_requests'::regclass)) EXECUTE FUNCTION switchbackfn_leave_requests.row_written_0();
 
 ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_unseen;
 
-CREATE TRIGGER switchback_unseen AFTER INSERT OR DELETE OR UPDATE ON public.pay_periods FOR EACH ROW WHEN (switchbackfn_employees.passes_statement_triggers('public.pay_periods'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_1();
+CREATE TRIGGER switchback_unseen AFTER INSERT OR UPDATE ON public.pay_periods FOR EACH ROW WHEN (switchbackfn_employees.is_unseen_1('public.pay_periods'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_unseen;
 
-CREATE TRIGGER switchback_update AFTER UPDATE ON public.employees REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_0();
+CREATE TRIGGER switchback_unseen_delete AFTER DELETE ON public.employees FOR EACH ROW WHEN (switchbackfn_employees.passes_statement_triggers('public.employees'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_0();
+
+ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_unseen_delete;
+
+CREATE TRIGGER switchback_unseen_delete AFTER DELETE ON public.leave_requests FOR EACH ROW WHEN (switchbackfn_leave_requests.passes_statement_triggers('public.leave_requests'::regclass)) EXECUTE FUNCTION switchbackfn_leave_requests.row_written_0();
+
+ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_unseen_delete;
+
+CREATE TRIGGER switchback_unseen_delete AFTER DELETE ON public.pay_periods FOR EACH ROW WHEN (switchbackfn_employees.passes_statement_triggers('public.pay_periods'::regclass)) EXECUTE FUNCTION switchbackfn_employees.row_written_1();
+
+ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_unseen_delete;
+
+CREATE TRIGGER switchback_update AFTER UPDATE ON public.employees REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_update;
 
-CREATE TRIGGER switchback_update AFTER UPDATE ON public.leave_requests REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_leave_requests.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
+CREATE TRIGGER switchback_update AFTER UPDATE ON public.leave_requests REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_leave_requests.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_leave_requests.written_0();
 
 ALTER TABLE public.leave_requests ENABLE ALWAYS TRIGGER switchback_update;
 
-CREATE TRIGGER switchback_update AFTER UPDATE ON public.pay_periods REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.written_1();
+CREATE TRIGGER switchback_update AFTER UPDATE ON public.pay_periods REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.written_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_update;
 
-CREATE TRIGGER switchback_vet_delete AFTER DELETE ON public.employees REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_delete_0();
+CREATE TRIGGER switchback_vet_delete AFTER DELETE ON public.employees REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_delete_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_vet_delete;
 
-CREATE TRIGGER switchback_vet_delete AFTER DELETE ON public.pay_periods REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_delete_1();
+CREATE TRIGGER switchback_vet_delete AFTER DELETE ON public.pay_periods REFERENCING OLD TABLE AS old_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_delete_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_vet_delete;
 
-CREATE TRIGGER switchback_vet_insert AFTER INSERT ON public.employees REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_insert_0();
+CREATE TRIGGER switchback_vet_insert AFTER INSERT ON public.employees REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_insert_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_vet_insert;
 
-CREATE TRIGGER switchback_vet_insert AFTER INSERT ON public.pay_periods REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_insert_1();
+CREATE TRIGGER switchback_vet_insert AFTER INSERT ON public.pay_periods REFERENCING NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_insert_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_vet_insert;
 
-CREATE TRIGGER switchback_vet_update AFTER UPDATE ON public.employees REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_update_0();
+CREATE TRIGGER switchback_vet_update AFTER UPDATE ON public.employees REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_update_0();
 
 ALTER TABLE public.employees ENABLE ALWAYS TRIGGER switchback_vet_update;
 
-CREATE TRIGGER switchback_vet_update AFTER UPDATE ON public.pay_periods REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (((current_setting('switchback.storing'::text, true) IS DISTINCT FROM (pg_trigger_depth())::text) OR (NOT switchbackfn_employees.may_store(CURRENT_USER)))) EXECUTE FUNCTION switchbackfn_employees.vet_update_1();
+CREATE TRIGGER switchback_vet_update AFTER UPDATE ON public.pay_periods REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows FOR EACH STATEMENT WHEN (switchbackfn_employees.is_not_storing(CURRENT_USER)) EXECUTE FUNCTION switchbackfn_employees.vet_update_1();
 
 ALTER TABLE public.pay_periods ENABLE ALWAYS TRIGGER switchback_vet_update;
 
