@@ -293,6 +293,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A new store that had every write was taken for empty](filled-store-taken-for-empty.md) | fixed |
 |  | [A deleted record's value overwrote that of the record which took its key](kept-value-reached-a-later-record.md) | fixed |
 |  | [The checker took a counter that began again for a new tag](checker-took-a-new-counter-for-a-tag.md) | fixed |
+|  | [Torture's operator took a held move for a verified one](pilot-took-a-held-move-for-verified.md) | fixed |
 |  | [A read showed a write that a restore then took away](read-beside-a-dead-new-store.md) | fixed |
 |  | [An unknown outcome was told while the transaction was still open](unknown-outcome-told-too-soon.md) | fixed |
 |  | [The demo used up the new server's connections](merged-pools-fill-a-server.md) | fixed |

@@ -31,4 +31,4 @@ The first fix missed an old server that is restored in the middle of the empty s
 begins. "Has not finished its copy" would cover it, but would stop the link after every power cut during a copy. A column in the store would be exact, but
 needs a lock on a table that every write reads. So the controllers remember: facts that were blank stay so until the readmit has opened the link, or a
 disk with a finished copy comes (`Looks.stillBlank`). `DetachesTest.norDoesItVouchInTheMiddleOfItsOwnReadmit` failed without it. This case was shown
-only there, not on a fleet. Its cost: a store that gets back a half-copied disk after such a readmit has begun still counts as blank.
+only there, not on a fleet. Its cost: a store that gets back a half-copied disk after such a readmit has begun counted as blank, until [it could say that it had ended one](filled-store-taken-for-empty.md).

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 final class Detours {
     private static final String PUBLISH =
             "DROP PUBLICATION IF EXISTS changes; CREATE PUBLICATION changes FOR ALL TABLES";
-    private static final String RESTARTED = "old_store_restarted";
 
     /** A move that failed to wait would by then have acknowledged writes with one copy. */
     private static final Duration LONG_ENOUGH_TO_SUSPEND = Duration.ofSeconds(4);
@@ -233,7 +232,7 @@ final class Detours {
                         .diary()
                         .violated(new Violation(Violation.Promise.P1, tour.name + " is to wait, and was suspended"));
             }
-            tour.tryToGiveUpNewStore(Set.of(RESTARTED));
+            tour.tryToGiveUpNewStore(Set.of(Pilot.RESTARTED));
         });
     }
 
@@ -243,7 +242,7 @@ final class Detours {
                 return true;
             }
             tour.pilot.noteOldDisk();
-            tour.tryToRemove(Set.of("old_store_unreachable", RESTARTED));
+            tour.tryToRemove(Set.of("old_store_unreachable", Pilot.RESTARTED));
             return !tour.pilot.isSuspended();
         });
     }

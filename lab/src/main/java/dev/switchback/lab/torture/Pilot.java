@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 
 /** Takes one migration to the phase that is asked for, whatever fails meanwhile, by doing what its blockers say. */
 final class Pilot {
+    static final String RESTARTED = "old_store_restarted";
+
     private static final String STATEMENT = "--old-store-lost-nothing";
     private static final String SCHEMA_CHANGED = "schema_changed";
     private static final Set<Phase> AT_REST_WHEN_VERIFIED = Set.of(Phase.VERIFIED, Phase.CANARY, Phase.WINDOW);
@@ -32,6 +34,7 @@ final class Pilot {
             "not_verified_since_cutover",
             "step_failed",
             "schema_lost",
+            RESTARTED,
             SCHEMA_CHANGED,
             "suspended");
     private static final Set<String> WRONG_DATA = Set.of("differences", "misfits");
@@ -172,7 +175,7 @@ final class Pilot {
         Set<String> codes = codes(status.blockers());
         if (command instanceof Command.Rollback rollback
                 && (rollback.detach() || rollback.all())
-                && (codes.contains("old_store_restarted") || lastRefusal.contains(STATEMENT))) {
+                && (codes.contains(RESTARTED) || lastRefusal.contains(STATEMENT))) {
             accepted = vouchIfTrue(rollback);
         } else if (RecordedSuspensions.isInForce(status)) {
             // It gets no command, because it must come back unaided.

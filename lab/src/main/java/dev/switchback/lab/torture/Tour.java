@@ -209,7 +209,7 @@ final class Tour {
                 new Command.Verify(name),
                 status -> Pilot.isVerified(status)
                         || status.blockers().stream()
-                                .anyMatch(blocker -> blocker.code().equals("old_store_restarted"))))) {
+                                .anyMatch(blocker -> blocker.code().equals(Pilot.RESTARTED))))) {
             if (oldRuns(move) == trustedRuns) {
                 throw new IllegalStateException(name + " shows old_store_restarted, and no old server has restarted");
             }
