@@ -26,4 +26,5 @@ On an idle 32-core machine, with `--until verified --warm-up 14`, a run takes ab
 | The code of that day | 75.5; 26.4 | 18.4; 24.1 | 550, 1,624, 19; 798, 723, 25 |
 | The peer, unthrottled | 17.9 | 57 | |
 
-There is still only one schema to split. The generator, the checker's queries and the peer are all written for it.
+`--schema wide` came later. Its keys are addresses, each chosen so that its hash gives the shard of its number's remainder, which let the checker stay as it was.
+Its plan spells `record` with `jsonb_agg`, and its peer builds the two further indexes after the copy.
