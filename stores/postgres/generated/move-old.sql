@@ -222,7 +222,7 @@ CREATE TYPE switchbackfn_leave_requests.written AS (
 );
 
 CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
-	CONSTRAINT "c707bdd6-5dd0-49ba-ac1c-b22af6df7785" CHECK (true);
+	CONSTRAINT xxxxxxx CHECK (true);
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE

@@ -68,7 +68,8 @@ class RenderedSqlIT extends Scenario {
                                 .toList())
                 // What pg_dump adds: its version, a random key, and a heading for each object.
                 .replaceAll("(?m)^(\\\\(un)?restrict .*|--|-- (Dumped|Name:|PostgreSQL database dump).*)\n", "")
-                // Each change of a fence gives the gate's schema another random name.
+                // The gate's schema and its constraint have random names.
+                .replaceAll("CONSTRAINT \"[-\\p{XDigit}]{36}\"", "CONSTRAINT xxxxxxx")
                 .replaceAll("(switchbackgate_\\w+_)\\p{XDigit}{7}\\b", "$1xxxxxxx")
                 .replaceAll("\n{3,}", "\n\n")
                 .strip()
