@@ -261,6 +261,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [An added column kept a lost row from coming back](added-column-kept-a-row-out.md) | fixed in part |
 |  | [A restored disk brought back a misfit's earlier record, or lost rows to one](misfit-lost-to-an-earlier-disk.md) | fixed |
 |  | [An amend that added a column to a split never ended](amend-of-a-split-never-ended.md) | fixed |
+|  | [A step waited for a transaction of the port's that was waiting for the step](step-shut-out-the-settling-it-waited-for.md) | fixed |
 |  | [A lifted detach lost writes with one copy, and did not say so](../trials-of-restores.md) | fixed |
 |  | [After `verify`, `status` no longer named the sessions that held up a handoff](verify-hid-who-held-a-handoff.md) | fixed |
 |  | [A paused router's open transaction held up a handoff for ever](paused-router-held-a-handoff.md) | fixed |

@@ -160,6 +160,27 @@ class GateTest {
     }
 
     @Test
+    void aStepsSecondTryLetsWritesSettleForTheTransactionThatItWaitsFor() throws Exception {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                PortSession port = new PortSession(move.old, "main")) {
+            move.old.alter("GRANT SELECT ON people TO PUBLIC");
+            move.inspectAmendment().stopAgent();
+            port.begin().run("UPDATE people SET n = 1 WHERE id = 1; COMMIT");
+            port.begin().run("UPDATE people SET n = n + 1 WHERE id = 1");
+
+            Future<?> amending = CompletableFuture.runAsync(
+                    () -> move.refit(true, new LockAttempt(1, Duration.ofSeconds(20))), Thread::startVirtualThread);
+            awaitWaiters(move.old, 1, amending);
+
+            // The port withholds the second update's answer until the first has settled.
+            assertThat(move.side(true).outbox().take(List.of()).parcel().size()).isOne();
+            port.run("COMMIT");
+            amending.get();
+            assertTurned(port, SCHEMA_GONE);
+        }
+    }
+
+    @Test
     void aReaderIsToldOfOthersWritesThatTheNewStoreLacks() throws SQLException {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 PortSession writer = new PortSession(move.old, "main");

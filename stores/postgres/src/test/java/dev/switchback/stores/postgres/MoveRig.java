@@ -40,6 +40,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -502,8 +503,12 @@ final class MoveRig implements AutoCloseable {
 
     /** Has one end take in the amendment, while the agent is stopped. */
     void refit(boolean isOld) {
+        refit(isOld, Rig.PATIENT);
+    }
+
+    void refit(boolean isOld, LockAttempt attempt) {
         draftOrders(DatasetOrders.Stage.ACTIVE);
-        side(isOld).refit(orders, Rig.PATIENT);
+        side(isOld).refit(orders, attempt);
     }
 
     boolean carryValues(boolean inOld) {

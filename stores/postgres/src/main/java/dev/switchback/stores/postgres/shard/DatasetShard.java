@@ -44,7 +44,9 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
 
     /** The same, with statements that take other locks just before. */
     String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
-        return lock(names.template().render("shard/locks#own_calls"), first, tables, mode, attempt);
+        // The port's readers hold its gate too, so the first try and every third do without it.
+        String port = attempt.number() % 3 == 0 ? "" : names.template().render("shard/locks#port_first") + "\n";
+        return lock(port + names.template().render("shard/locks#own_calls"), first, tables, mode, attempt);
     }
 
     /**

@@ -5,6 +5,15 @@
 SET LOCAL lock_timeout = '3s';
 LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 
+-- name: port_first
+-- While a move's old store serves, a transaction of the port's may hold tables and wait for our own calls to settle
+-- what it has read. The server cannot see that wait, so such transactions must end before those calls are shut out.
+IF to_regclass(${moveName} || '.fences') IS NOT NULL AND to_regproc(${codeName} || '.lock_gate') IS NOT NULL THEN
+  IF EXISTS (SELECT FROM ${move}.move m, ${move}.fences f WHERE m.is_old AND f.authority AND NOT f.alone) THEN
+    PERFORM ${code}.lock_gate();
+  END IF;
+END IF;
+
 -- name: own_calls
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
 PERFORM pg_advisory_xact_lock(${structureLock});
