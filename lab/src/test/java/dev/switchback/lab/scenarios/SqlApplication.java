@@ -15,6 +15,7 @@ final class SqlApplication implements AutoCloseable {
     private final AtomicLong retries = new AtomicLong();
     private final List<CompletableFuture<Void>> connections = new ArrayList<>();
     private volatile boolean stopped;
+    private volatile boolean besideOtherLayout;
 
     /** {@code statement} gets a number that is never used again, and that modulo the shards is the shard's own. */
     SqlApplication(DirectShards shards, LongFunction<String> statement) {
@@ -28,6 +29,11 @@ final class SqlApplication implements AutoCloseable {
                 }
             }));
         }
+    }
+
+    /** The manual tells a writer that meets one of the other layout to retry on 40P01 too. */
+    void expectWritersOfTheOtherLayout() {
+        besideOtherLayout = true;
     }
 
     long retries() {
@@ -59,7 +65,8 @@ final class SqlApplication implements AutoCloseable {
             session.run(sql);
             commits.incrementAndGet();
         } catch (SqlSession.Failure failure) {
-            if (!failure.getMessage().startsWith(SqlSession.SERIALIZATION_FAILURE)) {
+            if (!failure.getMessage().startsWith(SqlSession.SERIALIZATION_FAILURE)
+                    && !(besideOtherLayout && failure.getMessage().startsWith("40P01"))) {
                 throw failure;
             }
             retries.incrementAndGet();
