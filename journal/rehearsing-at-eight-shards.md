@@ -31,3 +31,21 @@ It does show how the throttle meets noise that it did not cause. It raised its t
 
 Nearly all of the last row got no reply at all. The load generator went on sending to a silent router until each request timed out, so that row measures it more than the product.
 `drive` now passes over a router that has been silent for a second, as a balancer would.
+
+## Second run
+The [third throttle](third-throttle.md) keeps its pace through simulated noise. Does it on real machines? And what does a silent machine of routers cost a client that turns away from it?
+The same fleet and load, with a new seed.
+
+| | Write p50, ms | Write p99 | Read p99 | Longest | Failed |
+|---|---|---|---|---|---|
+| Before | 16.4 | 145 | 144 | 577 | 0, and 19 in the warm-up |
+| Until verified: **320 s** | 12.3 | 136 | 129 | 530 | 0 |
+| Cutover, rollback, cutover | 10.8 | 49.8 | 34.0 | 269 | 0 |
+
+2.8 million requests passed the check. **It does not keep its pace.** Writes were no slower during the copy than before it, and still the last shards copied 1,000 to 2,000 records a second,
+because "too many writes have lately taken over 22 ms". The routers' and the load's machines waited for a processor 14 to 28% as long as they worked. Our reading is that real noise comes
+and goes over tens of seconds, so the throttle takes each return of it for its own doing. Finished shards meet the same noise, and could tell it apart; that is not built.
+
+With half of the routers cut off for 15 s, 48 requests failed, all sent in the first second. Others that were sent to those routers waited for up to 28 s, and were then answered.
+
+On machines as noisy as these, no run can show a p99 of 20 ms. A larger run must first find a quiet load machine, and should be judged against its own p99 before the start.
