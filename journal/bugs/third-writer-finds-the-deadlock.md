@@ -6,3 +6,4 @@ ends this with `40001` before PostgreSQL looks for a deadlock. But a third write
 
 [The manual](../../docs/sql-during-a-split.md) gives both codes for meeting a writer of the other layout, as it did in 0.4. The test retried only `40001`. It now retries `40P01` too,
 from the moment that both layouts have writers. Before that it still allows no failure at all, and it still counts every increment.
+That left the lock timeout with no test, so a new one requires `40001` of a lone writer that meets the record held.

@@ -55,6 +55,21 @@ class PlainSqlIT extends QuillmarkScenario {
     }
 
     @Test
+    void aWriterOfTheNewLayoutGivesWayToOneThatHoldsTheRecordInTheOld() {
+        sql.run(insert(ANN, history(0)));
+        startAndCutOver();
+        SqlSession oldVersion = closedAtTheEnd(new SqlSession(cluster.shards(), (int) (ANN % Cluster.SHARDS)));
+        oldVersion.run("BEGIN; SELECT 1 FROM employees WHERE id = " + ANN + " FOR NO KEY UPDATE");
+        sql.run("SET statement_timeout = '60s'");
+
+        assertThatThrownBy(() -> sql.run("UPDATE pay_periods SET gross = 7 WHERE employee_id = " + ANN))
+                .hasMessageStartingWith(SqlSession.SERIALIZATION_FAILURE);
+
+        oldVersion.run(update(ANN, history(1)) + "; COMMIT");
+        expectPayEverywhere(ANN, "1");
+    }
+
+    @Test
     void theNewTablesCanBeClosedSomeTimeAfterARollback() {
         String raise = "UPDATE pay_periods SET gross = gross + 1 WHERE employee_id = " + ANN;
         sql.run(insert(ANN, history(0)));

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
-/** Plain SQL without a pause, on two connections to each shard. It retries a serialization failure, and no other. */
+/** Plain SQL without a pause, on two connections to each shard. It retries a serialization failure, and by default no other. */
 final class SqlApplication implements AutoCloseable {
     private static final int CONNECTIONS = 2 * Cluster.SHARDS;
 
