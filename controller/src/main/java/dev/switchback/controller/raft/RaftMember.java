@@ -225,7 +225,7 @@ public final class RaftMember implements AutoCloseable {
             LOG.warn(
                     "{} {}, so it steps down",
                     server.getId(),
-                    hangs ? "cannot write its log in time" : "has no sender for one of its voters");
+                    hangs ? "cannot write its log in time" : "lacks a sender, or cannot end a change of voters");
             await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                     client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
         }

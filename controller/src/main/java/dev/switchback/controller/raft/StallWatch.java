@@ -6,7 +6,8 @@ import org.apache.ratis.server.RaftServer;
 
 /**
  * Notices a leader that sends one of its voters nothing. When the thread that sends to a joiner fails, Ratis does not
- * replace it, and then gives the joiner its vote all the same. Only a new term mends that. One thread calls this.
+ * replace it, and then gives the joiner its vote all the same. Only a new term mends that.
+ * It also notices a change of voters that does not end, which a new term takes up again. One thread calls this.
  */
 final class StallWatch {
     /** A sender is also missing for a moment while it is replaced, or while the voters change. */
@@ -21,7 +22,9 @@ final class StallWatch {
 
     boolean isStalled() {
         RoleInfoProto role = division.getInfo().getRoleInfoProto();
-        if (!role.hasLeaderInfo() || sendsToEveryVoter(role)) {
+        if (!role.hasLeaderInfo()
+                || (sendsToEveryVoter(role)
+                        && division.getRaftConf().getPreviousPeers().isEmpty())) {
             wellAtNanos = System.nanoTime();
         }
         return System.nanoTime() - wellAtNanos > LIMIT.toNanos();
