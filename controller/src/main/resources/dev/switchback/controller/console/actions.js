@@ -6,6 +6,7 @@ import { byId, fill, h } from './dom.js';
 import { gateOf, hasEnded, isBeingRebuilt } from './standing.js';
 
 const VERBS = ['pause', 'resume', 'throttle', 'verify', 'cutover', 'approve', 'rollback'];
+const SECOND_TRY_MILLIS = 5000;
 
 let page = null;
 let asking = null;
@@ -91,7 +92,7 @@ export function wire(afterCommand) {
   byId('approve').addEventListener('click', () => ask('approve', 'Approve', []));
 
   byId('dialog-cancel').addEventListener('click', () => byId('dialog').close());
-  byId('dialog-form').addEventListener('input', preview);
+  byId('dialog-form').addEventListener('input', () => preview());
   byId('dialog-form').addEventListener('submit', (event) => {
     event.preventDefault();
     byId('dialog').close();
@@ -122,7 +123,7 @@ function requestAsked() {
 }
 
 /** A dry run of exactly what the button would send. */
-async function preview() {
+async function preview(isSecondTry = false) {
   const mine = ++previews;
   asking.tried = circumstances();
   byId('dialog-confirm').disabled = true;
@@ -133,6 +134,8 @@ async function preview() {
   if (mine !== previews) return;
   fill('dialog-preview', described(outcome, true));
   byId('dialog-confirm').disabled = !outcome.reply?.changed;
+  // A cause that comes and goes between two polls never shows on the page.
+  if (outcome.problem && !isSecondTry) setTimeout(() => mine === previews && byId('dialog').open && preview(true), SECOND_TRY_MILLIS);
 }
 
 async function run(sent) {
