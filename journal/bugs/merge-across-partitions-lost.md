@@ -52,10 +52,20 @@ A real `DELETE` now pays for a row trigger if its text has the word `merge` or `
 
 At first a forged move was mirrored as the delete and the insert that the server made of it, since an honest `DELETE` and `INSERT` seemed to look the same and must not be refused.
 In a split that set off an `ON DELETE CASCADE` of a key to the old table, and lost the referring row. But the two do differ: the forger has to put the entry back before its statement ends.
-So a stray that arrives counts as a change of key if the entry is there when its trigger fires (`ends_a_move`), and a statement that may update first forgets an earlier one's stray.
+So a stray that arrived counted as a change of key if the entry was there when its trigger fired, and a statement that may update first forgets an earlier one's stray.
 `HiddenMoveTest.inASplit` failed without that. Its twin for a move passed already.
 
-By reading, a writer can still put the entry back later than that, from a trigger on its own temporary table. Its row is then captured, but as a delete and an insert.
+A writer could still put the entry back later than that, from a trigger on its own temporary table. `HiddenMoveTest` does so, and lost the referring row.
+
+| Against that | Verdict |
+|---|---|
+| The stray's trigger marks a sequence, which the statement's last trigger reads | Exact, but it needs a sequence for each table and a bit for each depth. Not built. |
+| The same in a table | Each honest stray would leave a row to collect. Not built. |
+| Judge by the writer's right to delete | A role that has it would still lose a row by an update. |
+| Any stray that arrives in the statement in which one left is a change of key | Taken. Nothing is read when the trigger fires, so nothing can be forged. |
+
+The price: one statement that deletes and then inserts, and that may be a `MERGE`, now counts as changing a key even with no `UPDATE` action, as it already did with one.
+So it is refused where a change of key would be: on a partitioned table whose twin in the other layout has such a key or a delete trigger.
 
 ## Test
 `WriteFormsTest` draws 25 forms of write, bare or inside a trigger, a block or another statement, on a plain, a partitioned and a twice partitioned table. It runs them with one layout and on

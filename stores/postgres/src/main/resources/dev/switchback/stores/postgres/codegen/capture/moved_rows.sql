@@ -14,13 +14,15 @@
 -- expressions between the two halves of a move.
 
 -- name: ends_a_move
--- Whether the trigger's row came from another partition. A stray did if its statement updates the table, as the entry
--- shows that the writer had to put back.
+-- Whether the trigger's row came from another partition. That is settled when the trigger is queued, since the writer's
+-- code can run before it fires. A stray that has left by then has no other half to come, so its note is forgotten.
 CREATE FUNCTION ${code}.ends_a_move(_trigger name, _table oid) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
-    AND concat(current_setting(${updating}, true))
-        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
+  IF _trigger = 'switchback_moved_stray_delete' THEN
+    PERFORM set_config(${updating}, replace(current_setting(${updating}),
+      format('<%s %s stray>', pg_partition_root(_table)::oid, pg_trigger_depth()), ''), true);
+  END IF;
+  RETURN _trigger IN ('switchback_moved_insert', 'switchback_moved_stray_insert');
 END $switchback$;
 
 -- name: functions
