@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /** The manual's table of what is supported must not outlive the tests that back it. */
 class SupportedTableTest {
-    private static final Pattern NAMED_TEST = Pattern.compile("`(\\w+)(?:\\.(\\w+))?`");
+    private static final Path TESTS = Path.of("src/test/resources/supported-tests.txt");
+    private static final Pattern SUBJECT_AND_TESTS = Pattern.compile("(?m)^(\\S.*)\n((?:  \\w.*\n)+)");
+    private static final Pattern NAMED_TEST = Pattern.compile("(\\w+)(?:\\.(\\w+))?");
     private static final List<Path> ON_REAL_SERVERS = Stream.of(
                     "../stores/postgres/src/test/java/dev/switchback/stores/postgres",
                     "../stores/opensearch/src/test/java/dev/switchback/stores/opensearch",
@@ -22,17 +24,22 @@ class SupportedTableTest {
             .toList();
 
     @Test
-    void eachRowNamesTestsThatRunOnARealServer() throws IOException {
-        List<String> rows = Files.readAllLines(Path.of("../docs/supported.md")).stream()
-                .filter(line -> line.startsWith("|"))
-                .skip(2)
+    void eachRowHasTests() throws IOException {
+        List<String> subjects = Files.readAllLines(Path.of("../docs/supported.md")).stream()
+                .filter(line -> line.startsWith("| ") && !line.startsWith("| Subject |"))
+                .map(row -> row.substring(2, row.indexOf(" |")).replaceAll("\\[(.*)]\\(.*\\)", "$1"))
                 .toList();
-        assertThat(rows).isNotEmpty();
-        for (String row : rows) {
-            String lastCell = row.substring(row.lastIndexOf('|', row.length() - 2));
-            List<MatchResult> named = NAMED_TEST.matcher(lastCell).results().toList();
-            assertThat(named).as(row).isNotEmpty();
-            for (MatchResult test : named) {
+
+        assertThat(entries().stream().map(entry -> entry.group(1)))
+                .as("the subjects in %s", TESTS)
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(subjects);
+    }
+
+    @Test
+    void thoseTestsRunOnARealServer() throws IOException {
+        for (MatchResult entry : entries()) {
+            for (MatchResult test : NAMED_TEST.matcher(entry.group(2)).results().toList()) {
                 String method = test.group(2) == null ? "\\w+" : test.group(2);
                 assertThat(sourceOf(test.group(1)))
                         .withFailMessage("%s is no test that runs", test.group())
@@ -40,6 +47,10 @@ class SupportedTableTest {
                         .containsPattern("(?s)@(Parameterized)?Test\\b(?:(?!void ).)*+void " + method + "\\(");
             }
         }
+    }
+
+    private static List<MatchResult> entries() throws IOException {
+        return SUBJECT_AND_TESTS.matcher(Files.readString(TESTS)).results().toList();
     }
 
     private static String sourceOf(String testClass) throws IOException {
