@@ -62,6 +62,8 @@ CPU time in ms for one SQL `UPDATE` in a record of 20,000 child rows. Each cell 
   changed elements needs proof that both queries treat elements one by one, and keep their order. Skipping a write that changes no mapped field needs proof that `record` only passes the other fields
   on. Either would rest on reading the server's plans as text, and neither was built.
 
+On a busy machine, mirroring a write to a record of 20,000 child rows took 80 to 170 ms.
+
 ## The read after cutover
 One statement holds both layouts' queries, and starts both. With only the right one, a read after cutover took 669 and 637 µs against 704 and 647, and with the fence
 in a statement before it, 685 and 622. The rest is the plan's own query. Before cutover the gain would be 50 to 80 µs. But the fence must come from the
