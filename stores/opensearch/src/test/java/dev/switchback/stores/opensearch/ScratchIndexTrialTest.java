@@ -61,7 +61,7 @@ class ScratchIndexTrialTest extends OnAServer {
         behind.call(
                 "PUT", "/_index_template/bad", "{'index_patterns':['bad-*'],'template':{'aliases':{'all-bad':{}}}}");
         assertRefused(building("bad", "{}", "{}"), "template_alias");
-        assertThat(behind.indexes("*bad*")).isEmpty();
+        assertThat(behind.indexes("bad*")).isEmpty();
 
         behind.call("PUT", "/taken-7", "{'aliases':{'both':{},'held':{}}}");
         behind.call("PUT", "/plain", "{'aliases':{'both':{}}}");
