@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /** Records change with no write. The first search that is answered afterwards must show them as they are. */
 class SearchSourceIT extends SearchScenario {
     private static final long CAT = ANN + 1;
+    private static final String LEAST_EPOCH = "SELECT epoch FROM switchback_employees.least_epoch";
 
     @Test
     void aRewriteOrADisabledTriggerIsCaughtUpWithBeforeTheNextAnswer() {
@@ -44,6 +45,7 @@ class SearchSourceIT extends SearchScenario {
         SearchRelay relay = relay();
         records.put(ANN, named("Ann")).expect(201);
         buildIndex();
+        List<String> epochBefore = sql.texts(LEAST_EPOCH);
 
         try (Rule scan = relay.hold(call -> call.path().contains("scroll="))) {
             for (String statement : List.of(
@@ -56,6 +58,10 @@ class SearchSourceIT extends SearchScenario {
                 // A catch-up would be held for good.
                 assertThat(firstNameFound(ANN)).as(statement).containsExactly("Ann");
             }
+            await(
+                    "the shard has a fresh epoch for its new field",
+                    () -> !sql.texts(LEAST_EPOCH).equals(epochBefore));
+            assertThat(firstNameFound(ANN)).containsExactly("Ann");
             assertThat(scan.calls()).isZero();
         }
     }

@@ -9,28 +9,6 @@ ALTER TABLE ${feed}.layouts
 
 ${sourceFunction}
 
--- The differences that can have changed a record. Tables that come or go are a table migration's, whose contract says whether it changed any.
-CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
-BEGIN
-  RETURN QUERY
-    SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
-           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
-                WHEN sort = 'name' THEN substring(key FROM '^name (.*)')
-                WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
-    FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
-         LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
-    WHERE CASE sort
-      -- VACUUM FULL gives a table a new file too, but leaves its columns alone.
-      WHEN 'storage' THEN before[1] <> after[1] AND EXISTS (
-        SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
-      WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
-        AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
-      WHEN 'hidden' THEN 'true' IN (was.value, now.value)
-      WHEN 'stale' THEN true
-      WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
-      ELSE was.value <> now.value END;
-END $source$;
-
 -- The release before kept none of this. Its indexes go on as they are if it has admitted this run of the server.
 -- Otherwise the disk may be of any age, and with no mark all of it is compared.
 UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
@@ -97,6 +75,30 @@ BEGIN
     UNION ALL
     SELECT 'trigger ' || altered, (SELECT tgenabled::text FROM pg_trigger WHERE (tgrelid, tgname) = (t.on_table, t.name)) FROM ${feed}.triggers t WHERE altered IS NOT NULL
   ) fact(name, value));
+END $source$;
+
+-- The differences that can have changed a record. Tables that come or go are a table migration's, whose contract says whether it changed any.
+CREATE OR REPLACE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
+BEGIN
+  RETURN QUERY
+    SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
+           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
+                WHEN sort = 'name' THEN substring(key FROM '^name (.*)')
+                WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
+    FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
+         LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
+    WHERE CASE sort
+      -- VACUUM FULL gives a table a new file too, but leaves its columns alone.
+      WHEN 'storage' THEN before[1] <> after[1] AND EXISTS (
+        SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
+      WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
+        AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
+      WHEN 'hidden' THEN 'true' IN (was.value, now.value)
+      WHEN 'stale' THEN true
+      -- A shard that only asks for a fresh epoch keeps the stem of its token.
+      WHEN 'run' THEN split_part(was.value, '.', 1) <> split_part(now.value, '.', 1)
+      WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
+      ELSE was.value <> now.value END;
 END $source$;
 
 -- name: to_format_5

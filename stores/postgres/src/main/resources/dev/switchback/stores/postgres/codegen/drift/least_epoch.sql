@@ -41,7 +41,9 @@ BEGIN
   PERFORM FROM ${state}.state WHERE generation = ${generation} FOR NO KEY UPDATE SKIP LOCKED;
   IF FOUND THEN
     PERFORM ${code}.note_columns();
-    DELETE FROM ${state}.boot WHERE admitted AND EXISTS (SELECT FROM ${state}.overhauls);
+    -- The token's stem stays, which tells a search index that no write can have been lost.
+    UPDATE ${state}.boot SET token = split_part(token, '.', 1) || '.' || gen_random_uuid(), admitted = false
+    WHERE admitted AND EXISTS (SELECT FROM ${state}.overhauls);
   END IF;
 END $switchback$;
 
