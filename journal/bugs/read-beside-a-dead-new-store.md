@@ -35,7 +35,16 @@ The agent now tells a reader at once that the new store is down, and the port as
 Results are held up to 8 MB meanwhile, since the question can be put only once they are whole. With both stores up the same question spares a round for a transaction that wrote only tables that stay.
 
 At first every lone read ran again, though its first run had committed. `pg_advisory_unlock` then answered false, and by our reading a `FETCH` from a held cursor would skip rows.
-A statement that changes its session now runs once, and has only the alibi by table. One that hides such an effect in a function, or calls `pg_notify`, still runs twice.
+A statement that changes its session now runs once, and has only the alibi by table. One that hid such an effect in a function, or called `pg_notify`, still ran twice.
+
+| Option for those | |
+|---|---|
+| Roll one of the runs back | A session's lock outlasts that. |
+| Run each lone read as SERIALIZABLE from the start, once the outage is known | A function that takes a lock and then reads would see an earlier snapshot, and the reads that discover the outage would fail. |
+| **Ask the store whether the text can reach a volatile function**, by name or through a view, a policy, an operator or a cast | Chosen, and the only one built. Only if it cannot does the read run again. |
+
+A refusal after the commit would have had the client repeat the effect. So a lone read that shows a call now commits only once it may be answered, at the cost of one round trip to the old store.
+If a view hides the call, the session's first such read gets `08007`, and its later ones wait like the others. A function that is declared `STABLE` is taken at its word.
 
 ## What it costs
 While writes are left unsettled, scans of their tables and blocks that use those get `40001`. So does an error, since a failed transaction can be asked nothing.

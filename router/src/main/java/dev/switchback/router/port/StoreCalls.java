@@ -16,7 +16,10 @@ record StoreCalls(String dataset) {
 
     Entry.Alibis alibis(List<Integer> links) {
         return new Entry.Alibis(
-                onLinks("met_unsettled_table", links), function("keep_spots()"), onLinks("met_unsettled_row", links));
+                onLinks("met_unsettled_table", links),
+                function("keep_spots()"),
+                onLinks("met_unsettled_row", links),
+                function("may_have_effect($1)"));
     }
 
     String outwaitOrphans(List<Integer> links) {

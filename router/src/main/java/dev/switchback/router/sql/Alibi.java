@@ -2,12 +2,14 @@ package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Upstream.Slot;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Asks a move's old store whether a transaction can have met an unsettled write, so that reads go on while the new store is
  * down. Any transaction can tell which tables it has used. Only a serializable one can tell which rows, so a lone read runs
- * again as such, and is then said to be watched.
+ * again as such, and is then said to be watched. One that may do more than read never does.
  */
 final class Alibi {
     /** One that is read only may keep no account. */
@@ -33,6 +35,18 @@ final class Alibi {
                 "SELECT " + wrote + ", CASE WHEN " + wrote + " OR $1::pg_catalog.text::pg_catalog.bool THEN "
                         + sql.metTable() + " END",
                 String.valueOf(transaction.isWatched || transaction.mayHaveWritten || transaction.changesSession));
+    }
+
+    /** Says whether nobody could tell if it ran a second time. */
+    static void askIfRepeatable(Transaction transaction, Consumer<Boolean> then) {
+        List<CharSequence> texts = transaction.texts;
+        if (texts == null || transaction.changesSession) {
+            then.accept(false);
+            return;
+        }
+        Answer effect = transaction.server.run(
+                "SELECT " + transaction.entry.alibis().mayHaveEffect(), String.join("\n", new LinkedHashSet<>(texts)));
+        transaction.server.whenQuiet(() -> then.accept(effect.isFalse()));
     }
 
     /** Clears an open transaction if it can. */

@@ -264,9 +264,26 @@ final class Conversation implements Transactions.Host {
                 return;
             }
             accept(message, true);
+            keepText(message, statement, transaction);
             prepared.forward(message, statement, server);
             if (runs) {
                 sent(message, statement, transaction);
+            }
+        }
+    }
+
+    private void keepText(Message message, Statement statement, Transaction transaction) {
+        if (transaction.texts == null) {
+            return;
+        }
+        if (!inbox.hasReplay() || (runs(message) && !statement.kind().takesSnapshot())) {
+            transaction.texts = null;
+        } else if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
+            CharSequence text = prepared.textOf(message);
+            if (text == null) {
+                transaction.texts = null;
+            } else {
+                transaction.texts.add(text);
             }
         }
     }
@@ -298,6 +315,7 @@ final class Conversation implements Transactions.Host {
         transaction.hasSnapshot |= kind.takesSnapshot();
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
+        transaction.clearsFirst |= statement.callsFunction();
         transaction.changesSession |= carried.isChangedBy(statement);
         if (kind.mayTouchRows()) {
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);

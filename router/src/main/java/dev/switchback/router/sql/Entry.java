@@ -75,14 +75,15 @@ public interface Entry {
     Alibis alibis();
 
     /**
-     * Three expressions. Each is plain {@code true} where the store has an earlier release's functions.
+     * Four expressions. Each is true where the store has an earlier release's functions.
      *
      * @param metTable false if the open transaction has used no table that has an unsettled write
      * @param keepSpots notes what the open transaction has read, if that is serializable
      * @param metRow in the next transaction, which must be serializable too: false if that was no unsettled record
+     * @param mayHaveEffect false if the SQL in {@code $1} does nothing but read, so that a second run would not show
      */
-    record Alibis(String metTable, String keepSpots, String metRow) {
-        public static final Alibis NONE = new Alibis("true", "true", "true");
+    record Alibis(String metTable, String keepSpots, String metRow, String mayHaveEffect) {
+        public static final Alibis NONE = new Alibis("true", "true", "true", "$1::pg_catalog.text IS NOT NULL");
     }
 
     /** In {@link Mode#NEW}: ends once a read would show what became of each transaction that is sealed now. */

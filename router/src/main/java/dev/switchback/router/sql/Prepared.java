@@ -67,6 +67,20 @@ final class Prepared {
         };
     }
 
+    /** The SQL of a simple query, or of the statement that is being bound. */
+    @Nullable
+    CharSequence textOf(Message message) {
+        if (message.type() == Frontend.QUERY) {
+            return message.textAt(message.body());
+        }
+        Kept kept = statements.get(Wire.readText(Wire.skipText(message.body())));
+        if (kept == null) {
+            return null;
+        }
+        Message parse = new Message(Frontend.PARSE, kept.parse, true, null);
+        return parse.textAt(Wire.skipText(parse.body()));
+    }
+
     /** The server refuses to prepare several. */
     private static Statement only(StatementCutter cutter) {
         StatementCutter.Piece first = cutter.next();

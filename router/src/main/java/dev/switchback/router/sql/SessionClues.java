@@ -30,6 +30,33 @@ final class SessionClues {
     private static final Pattern TRUE = Pattern.compile("(?:\\( )*(?:true|'t'|'true')(?: \\)| : : \\w+)*");
     private static final Pattern LOCK_OF_SESSION = Pattern.compile("pg_(?:try_)?advisory_(?:un)?lock\\w*");
 
+    /** What most often stands before a bracket. One that is missing here costs a round trip before a move's cutover. */
+    private static final Set<String> MERELY_READING = Set.of(
+            "select",
+            "from",
+            "join",
+            "on",
+            "using",
+            "where",
+            "and",
+            "or",
+            "not",
+            "in",
+            "any",
+            "exists",
+            "values",
+            "as",
+            "cast",
+            "coalesce",
+            "count",
+            "sum",
+            "min",
+            "max",
+            "avg",
+            "lower",
+            "upper",
+            "now");
+
     private final Set<String> settings = new HashSet<>();
     private final Set<String> calls = new HashSet<>();
     private int heldBytes;
@@ -97,6 +124,7 @@ final class SessionClues {
 
         private List<Integer> settingParameters = List.of();
         private boolean changes;
+        private boolean hasCall;
         private boolean stringsAreCode;
         private boolean namesNewObject;
         private boolean followsExecute;
@@ -164,6 +192,7 @@ final class SessionClues {
         }
 
         private void seeCall(String function, int argumentsStart) {
+            hasCall |= !MERELY_READING.contains(function);
             if (function.equals("set_config")) {
                 seeSetConfig(arguments(argumentsStart));
             } else if (function.startsWith("pg_")
@@ -253,6 +282,12 @@ final class SessionClues {
         boolean takeChanges() {
             boolean seen = changes;
             changes = false;
+            return seen;
+        }
+
+        boolean takeCalls() {
+            boolean seen = hasCall;
+            hasCall = false;
             return seen;
         }
 

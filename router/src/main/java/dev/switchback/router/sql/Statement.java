@@ -8,6 +8,7 @@ import java.util.List;
  * @param tag of a BEGIN, as the server would answer it
  * @param modes of a BEGIN or a SET TRANSACTION, such as {@code isolation level serializable}
  * @param changesSession running it may change what the session takes to its next server
+ * @param callsFunction its text shows a call that may do more than read
  * @param settingParameters the numbers of the parameters that name a setting which it makes
  * @param deallocates the prepared statements that it drops, or {@link #ALL}
  * @param executes the prepared statements that it runs
@@ -17,6 +18,7 @@ record Statement(
         String tag,
         List<String> modes,
         boolean changesSession,
+        boolean callsFunction,
         List<Integer> settingParameters,
         List<String> deallocates,
         List<String> executes) {
@@ -60,6 +62,6 @@ record Statement(
     }
 
     static Statement of(Kind kind) {
-        return new Statement(kind, "", List.of(), false, List.of(), List.of(), List.of());
+        return new Statement(kind, "", List.of(), false, false, List.of(), List.of(), List.of());
     }
 }

@@ -141,7 +141,7 @@ final class StatementCutter {
     private @Nullable Statement beginning(String tag) {
         return words.equals(List.of("begin"))
                         || BEGIN.matcher(String.join(" ", words)).matches()
-                ? new Statement(Kind.BEGIN, tag, modes(), false, List.of(), List.of(), List.of())
+                ? new Statement(Kind.BEGIN, tag, modes(), false, false, List.of(), List.of(), List.of())
                 : null;
     }
 
@@ -210,6 +210,7 @@ final class StatementCutter {
                 "",
                 kind == Kind.SETUP ? modes : List.of(),
                 clues.takeChanges(),
+                clues.takeCalls(),
                 clues.takeSettingParameters(),
                 deallocates,
                 executes);

@@ -4,6 +4,7 @@ import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that is open on a server, or whose client has yet to hear how it ended. */
 final class Transaction {
@@ -37,6 +38,13 @@ final class Transaction {
 
     /** See {@link Alibi}. */
     boolean isWatched;
+
+    /** Its statements, for as long as it may turn out to be a lone read that can run again. */
+    @Nullable
+    List<CharSequence> texts;
+
+    /** A lone read that may do more, as with {@code pg_notify}, commits only once its results may be shown. */
+    boolean clearsFirst;
 
     boolean hasRun;
 

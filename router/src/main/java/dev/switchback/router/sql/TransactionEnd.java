@@ -43,6 +43,7 @@ final class TransactionEnd {
     private final boolean completesQuery;
     private @Nullable Answer wrote;
     private @Nullable Answer writer;
+    private boolean mayHaveHadEffect;
 
     /**
      * @param inBlock the client began the transaction itself
@@ -64,6 +65,66 @@ final class TransactionEnd {
             new Holder(loop, transaction, this).commit();
             return;
         }
+        if (transaction.mode() == Entry.Mode.OLD
+                && (transaction.clearsFirst || server.hidesCalls)
+                && transaction.showsRows
+                && !inBlock
+                && !transaction.mayHaveWritten
+                && !transaction.isWatched) {
+            clearBeforeCommit();
+        } else {
+            commitIfLinksAllow();
+        }
+    }
+
+    private void clearBeforeCommit() {
+        Answer unsettled = askIfUnsettled();
+        afterStatements(() -> {
+            Diagnostic failure = unsettled == null ? null : unsettled.failure();
+            if (failure != null) {
+                refuse(failure);
+                return;
+            }
+            if (unsettled != null && unsettled.isFalse()) {
+                transaction.clearance.noteAllCleared();
+            }
+            if (transaction.notes.isEmpty()) {
+                transaction.clearance.await(this::sendCommit, this::seekAlibiBeforeCommit);
+            } else {
+                commitIfLinksAllow();
+            }
+        });
+    }
+
+    private void seekAlibiBeforeCommit(Diagnostic refusal) {
+        if (!refusal.equals(PortErrors.ONE_COPY)) {
+            refuseUncleared(refusal);
+            return;
+        }
+        // A question that was cancelled has failed the transaction, and its COMMIT would give no error.
+        Runnable commit = () -> {
+            if (server.status() == Backend.FAILED) {
+                refuseUncleared(refusal);
+            } else {
+                sendCommit();
+            }
+        };
+        Alibi.ofTables(transaction, () -> {
+            if (transaction.clearance.isClear()) {
+                commit.run();
+                return;
+            }
+            Alibi.askIfRepeatable(transaction, repeatable -> {
+                if (repeatable) {
+                    commit.run();
+                } else {
+                    transaction.clearance.insist(commit, this::refuseUncleared);
+                }
+            });
+        });
+    }
+
+    private void commitIfLinksAllow() {
         boolean expectsNotes = transaction.mode() == Entry.Mode.OLD && transaction.mayHaveWritten;
         if (!expectsNotes && transaction.notes.isEmpty()) {
             // Nothing has to come between the statements and their commit, so it goes in the same packet.
@@ -252,14 +313,22 @@ final class TransactionEnd {
             transaction.stage = Stage.ENDED;
             transaction.clearance.insist(() -> finish(tag), refusal -> refuseResults(tag, refusal));
         };
-        // The first run has committed, so a second would take a session's lock again, or skip a cursor's rows.
-        boolean isLoneRead = !inBlock && COMMIT.equals(tag) && wroteNothing() && !transaction.changesSession;
-        if (isLoneRead && transaction.isWatched && server.isConnected()) {
+        if (inBlock || !COMMIT.equals(tag) || !wroteNothing() || !server.isConnected()) {
+            insist.run();
+        } else if (transaction.isWatched) {
             // So that the server's loss is met as in an open transaction.
             transaction.stage = Stage.OPEN;
             Alibi.ofRows(transaction, insist);
-        } else if (!isLoneRead || transaction.isWatched || !host.startsOverWatched()) {
-            insist.run();
+        } else {
+            // So that the server's loss neither goes unnoticed nor has it sent again.
+            transaction.stage = Stage.COMMITTING;
+            Alibi.askIfRepeatable(transaction, repeatable -> {
+                mayHaveHadEffect = !repeatable;
+                server.hidesCalls |= !repeatable;
+                if (!repeatable || !host.startsOverWatched()) {
+                    insist.run();
+                }
+            });
         }
     }
 
@@ -268,8 +337,8 @@ final class TransactionEnd {
     }
 
     private void refuseResults(@Nullable String tag, Diagnostic refusal) {
-        if (COMMIT.equals(tag) && !wroteNothing()) {
-            // It may have written tables that do not move, so it must not be tried again blindly.
+        if (COMMIT.equals(tag) && (mayHaveHadEffect || !wroteNothing())) {
+            // It may have written tables that do not move, or notified, so it must not be tried again blindly.
             withdraw(PortErrors.unknownOutcome(refusal.message()));
             finish(null);
         } else if (ROLLBACK.equals(tag) && !replies.holdsResult()) {

@@ -6,6 +6,7 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
 import dev.switchback.router.sql.Upstream.Slot;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,7 @@ final class Transactions {
         if (open == null) {
             open = new Transaction(loop, server, entry, Stage.BARE);
             open.isWatched = nextIsWatched;
+            open.texts = entry.mode() == Entry.Mode.OLD && !block.isOpen() ? new ArrayList<>(1) : null;
             nextIsWatched = false;
             blockAtStart = block;
             replies.beginTransaction(runsAgain);

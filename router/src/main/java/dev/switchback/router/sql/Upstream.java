@@ -91,6 +91,9 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private boolean dropped;
     private Loss ifClosed = Loss.SILENT;
 
+    /** A read of this session's has reached a volatile function that its text did not show. */
+    boolean hidesCalls;
+
     Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
         this.memory = memory;

@@ -97,4 +97,41 @@ BEGIN
               IS NOT TRUE);
 END $switchback$;
 
-GRANT EXECUTE ON FUNCTION ${sql}.met_unsettled_table, ${sql}.keep_spots, ${sql}.met_unsettled_row TO PUBLIC;
+CREATE FUNCTION ${code}.words_in(_text text) RETURNS text[] IMMUTABLE
+RETURN array_remove(regexp_split_to_array(lower(_text COLLATE "C"), '[\x01-\x2f:-@[-^`{-\x7f]+'), '');
+
+-- Whether a second run of this SQL might show: it can reach a volatile function, by its name or through a view, a
+-- policy, an operator or a cast. The server itself calls any other function as often as it likes.
+CREATE OR REPLACE FUNCTION ${sql}.may_have_effect(_sql text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _words text[] := ${code}.words_in(_sql);
+BEGIN
+  IF 'execute' = ANY (_words) THEN
+    _sql := concat_ws(' ', _sql, (SELECT string_agg(statement, ' ') FROM pg_prepared_statement()
+                                  WHERE ${code}.words_in(name) <@ _words));
+    _words := ${code}.words_in(_sql);
+  END IF;
+  RETURN _words && '{notify,do,call,copy}' OR _sql ~* 'u&"' OR EXISTS (
+    WITH RECURSIVE reached(kind, id) AS (
+      SELECT 'relid' COLLATE "C", oid FROM pg_class
+      WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND ${code}.words_in(relname) <@ _words
+      UNION SELECT 'funcid', oid FROM pg_proc
+      WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
+        AND pronamespace::regnamespace::text !~ '^"?switchback' AND ${code}.words_in(proname) <@ _words
+      UNION SELECT 'funcid', oprcode FROM pg_operator WHERE oid >= 16384 AND strpos(_sql, oprname) > 0
+      UNION SELECT 'funcid', castfunc FROM pg_cast WHERE oid >= 16384
+      UNION
+      SELECT named[1], named[2]::oid
+      FROM reached,
+        LATERAL (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = id AND ev_type = '1'
+                 UNION ALL SELECT polqual::text FROM pg_policy WHERE polrelid = id) t(tree),
+        regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
+      WHERE kind = 'relid')
+    SELECT FROM reached
+    WHERE CASE kind WHEN 'relid' THEN (SELECT relkind = 'f' FROM pg_class WHERE oid = id)
+                    ELSE (SELECT provolatile = 'v' FROM pg_proc WHERE oid = id) END);
+END $switchback$;
+
+GRANT EXECUTE ON FUNCTION
+  ${sql}.met_unsettled_table, ${sql}.keep_spots, ${sql}.met_unsettled_row, ${sql}.may_have_effect TO PUBLIC;
