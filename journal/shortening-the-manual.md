@@ -5,7 +5,7 @@
 | Option | Result |
 |---|---|
 | Move pages about, and put the design under `internals/` | Tried first: 65,000 words became 57,600, and read no better. |
-| Rewrite each page with the task first, and say each thing once | Taken: about 41,500. About 1,100 words of mechanism and tests went to `internals/`. |
+| Rewrite each page with the task first, and say each thing once | Taken: about 41,100. About 1,100 words of mechanism and tests went to `internals/`. |
 | Drop the limits and the rare recoveries, or call them internals | Not taken. Nothing else tells an operator of them in time. |
 
 **What went.** Lists that the product prints itself with a way on: `doctor`'s checks, and the codes with which a plan is refused. Second and third accounts of blockers,
