@@ -5,6 +5,7 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.check.WalletChecker;
 import dev.switchback.lab.data.DirectShards;
+import dev.switchback.lab.data.OpenSnapshots;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Plain JDBC on the routers' SQL port. Each write pays one ticket into two wallets, and each read looks at two. */
@@ -135,7 +137,8 @@ public final class WalletLoad extends Traffic {
         List<Long> wallets = List.of(first, random.nextLong(first + 1, Math.min(first + 4, WALLETS + 1)));
         Form form = List.of(Form.values()).get(random.nextInt(Form.values().length));
         threads.execute(() -> {
-            WalletCall call = call(ticket, wallets, form, due);
+            Supplier<WalletCall> transaction = () -> call(ticket, wallets, form, due);
+            WalletCall call = keepsItsSnapshot(form) ? OpenSnapshots.during(transaction) : transaction.get();
             calls.add(call);
             ended(call.isAcknowledgedWrite());
         });
@@ -152,7 +155,7 @@ public final class WalletLoad extends Traffic {
         List<Wallet> seen = List.of();
         try (Connection connection = pool.getConnection()) {
             connection.setAutoCommit(form == Form.AUTO_COMMIT);
-            if (form == Form.REPEATABLE_READ || form == Form.SERIALIZABLE) {
+            if (keepsItsSnapshot(form)) {
                 DirectShards.execute(
                         connection,
                         "SET TRANSACTION ISOLATION LEVEL " + form.name().replace('_', ' '));
@@ -182,6 +185,10 @@ public final class WalletLoad extends Traffic {
             noteFailure("SQLSTATE " + failure.getSQLState(), due);
         }
         return new WalletCall(ticket, wallets, how, sent, System.nanoTime(), outcome, seen);
+    }
+
+    private static boolean keepsItsSnapshot(Form form) {
+        return form == Form.REPEATABLE_READ || form == Form.SERIALIZABLE;
     }
 
     /** The driver's own 08006 has a cause, and says only that the router was lost. */
