@@ -187,7 +187,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         Optional<Look> look = seen.look();
         Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
                 .or(this::inTheWayOfReadmit)
-                .or(shard::trouble)
+                .or(() -> shard.trouble().map(this::withFailedStep))
                 .or(() -> withNames(look, loops.trouble()))
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
@@ -249,6 +249,16 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 .map(found -> new Rest.Settled(
                         List.of(current, found.facts()),
                         current.migration() == null ? BACKSTOP : BACKSTOP_IN_A_MIGRATION));
+    }
+
+    /** Writes may wait only because a step fails, and its error is then the one that names the cause. */
+    private Blocker withFailedStep(Blocker ofWrites) {
+        return loops.trouble()
+                .filter(step ->
+                        step.code().equals("step_failed") && !ofWrites.message().contains(step.message()))
+                .map(step -> Blocker.of(
+                        ofWrites.code(), ofWrites.message() + "; and a step fails: " + step.message(), ofWrites.next()))
+                .orElse(ofWrites);
     }
 
     private boolean leavesNothingToDo(Look look, DatasetOrders current) {

@@ -95,7 +95,12 @@ final class SchemaImporter {
         List<String> all = new ArrayList<>();
         List<Attachment> attachments = new ArrayList<>(cargo.beforeCopy());
         boolean hasViews = missing.stream().anyMatch(Definition::isView);
-        for (Definition object : missing) {
+        Set<String> lacked = Set.copyOf(missing());
+        for (Definition object : cargo.objects()) {
+            if (!lacked.contains(object.label())) {
+                all.add(inCaseItIsLost(object));
+                continue;
+            }
             all.add(Objects.requireNonNull(object.sql()));
             // A view's GROUP BY may rest on a primary key.
             List<Attachment> keys = attachments.stream()
@@ -106,22 +111,45 @@ final class SchemaImporter {
         }
         all.addAll(cargo.ownerships());
         attachments.forEach(attachment -> all.add(attachment.statements()));
-        all.add(DefaultPrivileges.revokeOn(missing.stream()
-                .filter(object -> GRANTABLE.contains(Objects.toString(object.keyword())))
-                .map(object -> object.keyword() + " " + object.identity())
-                .toList()));
-        for (Definition object : missing) {
-            all.add(Objects.requireNonNullElse(object.comments(), ""));
-            all.addAll(grants(object));
-        }
-        // A table takes its own sequences along to its new owner, and they cannot go ahead of it.
-        missing.stream().sorted(Comparator.comparing(Definition::isSequence)).forEach(object -> all.add(owner(object)));
-        if (missing.stream().anyMatch(object -> object.body() != null)) {
+        all.addAll(trimmings(missing, remarks));
+        if (cargo.objects().stream().anyMatch(object -> object.body() != null)) {
             // A body may name what is made after it.
             all.addFirst("SET LOCAL check_function_bodies = off;");
             all.add("SET LOCAL check_function_bodies TO DEFAULT;");
         }
         return Sql.script(all);
+    }
+
+    /** The statements are run again if the shard comes back empty, and it then lacks what it had of its own too. */
+    private String inCaseItIsLost(Definition object) {
+        if (object.sql() == null || object.label().equals("schema public")) {
+            return "";
+        }
+        String guard = new SqlTemplate()
+                .with("type", Sql.literal(object.type()))
+                .with("names", Sql.textArray(object.names()))
+                .with("arguments", Sql.textArray(object.arguments()))
+                .render("catalog/definitions#return_if_there");
+        String making = object.sql() + "\n" + Sql.script(trimmings(List.of(object), new Remarks()));
+        return "DO " + Sql.literal("BEGIN\n" + guard + "\nEXECUTE " + Sql.literal(making) + ";\nEND") + ";";
+    }
+
+    /** Their comments, rights and owners. */
+    private List<String> trimmings(List<Definition> objects, Remarks noted) {
+        List<String> all = new ArrayList<>();
+        all.add(DefaultPrivileges.revokeOn(objects.stream()
+                .filter(object -> GRANTABLE.contains(Objects.toString(object.keyword())))
+                .map(object -> object.keyword() + " " + object.identity())
+                .toList()));
+        for (Definition object : objects) {
+            all.add(Objects.requireNonNullElse(object.comments(), ""));
+            all.addAll(grants(object, noted));
+        }
+        // A table takes its own sequences along to its new owner, and they cannot go ahead of it.
+        objects.stream()
+                .sorted(Comparator.comparing(Definition::isSequence))
+                .forEach(object -> all.add(owner(object, noted)));
+        return all;
     }
 
     private static boolean isKeyOfALoneTable(Attachment rule) {
@@ -180,13 +208,13 @@ final class SchemaImporter {
         }
     }
 
-    private List<String> grants(Definition object) {
+    private List<String> grants(Definition object, Remarks noted) {
         String on = " ON " + object.keyword() + " " + object.identity();
         Map<String, List<String>> privileges = new LinkedHashMap<>();
         for (Definition.Grant grant : object.grants()) {
             String role = grant.role();
             if (role != null && !roles.containsKey(role)) {
-                remarks.warn(
+                noted.warn(
                         "not_carried",
                         "the role " + role + " does not exist in the new store, so its rights on the " + object.label()
                                 + " are not carried over",
@@ -208,7 +236,7 @@ final class SchemaImporter {
         return statements;
     }
 
-    private String owner(Definition object) {
+    private String owner(Definition object, Remarks noted) {
         String owner = object.owner();
         if (owner == null) {
             return "";
@@ -216,7 +244,7 @@ final class SchemaImporter {
         if (roles.getOrDefault(owner, false)) {
             return "ALTER " + object.keyword() + " " + object.identity() + " OWNER TO " + Sql.identifier(owner) + ";";
         }
-        remarks.warn(
+        noted.warn(
                 "not_carried",
                 "the " + object.label() + " belongs to " + owner
                         + ", which our role cannot act as in the new store, so there it will be our role's",

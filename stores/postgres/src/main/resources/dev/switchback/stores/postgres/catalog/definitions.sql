@@ -268,6 +268,13 @@ FROM (VALUES ('pg_type', ?::regtype::oid), ('pg_collation', ?::text::regcollatio
 -- name: find
 SELECT classid::regclass AS catalog, objid::bigint AS id FROM pg_get_object_address(?, ?::text[], ?::text[])
 
+-- name: return_if_there
+BEGIN
+  PERFORM pg_get_object_address(${type}, ${names}, ${arguments});
+  RETURN;
+EXCEPTION WHEN undefined_object OR undefined_function OR invalid_schema_name THEN NULL;
+END;
+
 -- name: owned_sequences
 SELECT json_build_object('catalog', 'pg_class', 'id', s.oid::bigint) AS sequence, a.attname AS column,
        CASE WHEN d.deptype = 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%I;', s.oid::regclass, a.attrelid::regclass, a.attname) ELSE '' END AS sql
