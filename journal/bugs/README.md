@@ -172,6 +172,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A setting that was made with quotes did not follow a cutover](wrapper-misses-quoted-setting.md) | fixed |
 |  | [A shard that was restored after contract kept a half-copied table for good](restore-after-contract-left-half-a-table.md) | fixed |
 |  | [A slow search that a cutover overtook got 503](slow-search-failed-at-cutover.md) | fixed |
+|  | [Searches got 503 on a machine that was only slow](slowness-failed-searches.md) | fixed |
+|  | [A released index lacked its last writes](release-dropped-queued-writes.md) | partly fixed |
 |  | [A stable alias came back without its team's filter](stable-alias-returned-unfiltered.md) | fixed |
 |  | [A stale layout's aliases answered again when an agent took over](alias-reopens-at-takeover.md) | fixed |
 |  | [A step could make a transaction that was already waiting a deadlock's victim](step-makes-deadlock-victim.md) | partly fixed |

@@ -37,6 +37,7 @@ final class AgentAttempt implements Channel.Receiver {
     private final List<byte[]> reply = new ArrayList<>(1);
     private int replyBytes;
     private long sentNanos;
+    private long heardBeforeWait;
     private Deadlines.@Nullable Deadline suspicion;
     private long timer = -1;
     private @Nullable AgentChannel channel;
@@ -76,6 +77,7 @@ final class AgentAttempt implements Channel.Receiver {
 
     private void begin() {
         sentNanos = System.nanoTime();
+        heardBeforeWait = link.timesHeardOverHttp();
         suspicion = link.all().suspicions().set(this::overdue);
     }
 
@@ -100,13 +102,18 @@ final class AgentAttempt implements Channel.Receiver {
         });
     }
 
-    /** The store may be working on it, and the agent gives up by itself on one that hangs. */
+    /**
+     * The store may be working on it, and the agent gives up by itself on one that hangs. One late probe is a reason to try
+     * another agent, but not to fail the search.
+     */
     private void awaitSlowSearch() {
+        boolean heardMeanwhile = link.timesHeardOverHttp() != heardBeforeWait;
+        heardBeforeWait = link.timesHeardOverHttp();
         link.probe().onSuccess(answered -> {
             if (finished) {
                 return;
             }
-            if (answered && !link.isSilentOverHttp()) {
+            if ((answered && !link.isSilentOverHttp()) || (heardMeanwhile && !impatient)) {
                 expireAfter(timeout);
             } else {
                 expire();

@@ -35,6 +35,7 @@ final class AgentLink {
     private boolean silentOverHttp;
     private int writesOverHttp;
     private long timesHeard;
+    private long timesHeardOverHttp;
     private int hopMicros;
     private Future<Boolean> probe = Future.succeededFuture(true);
     private long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
@@ -167,7 +168,12 @@ final class AgentLink {
 
     void heardOverHttp() {
         silentOverHttp = false;
+        timesHeardOverHttp++;
         heard();
+    }
+
+    long timesHeardOverHttp() {
+        return timesHeardOverHttp;
     }
 
     boolean isSilentOverHttp() {

@@ -3,6 +3,7 @@ package dev.switchback.router;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import io.vertx.core.Future;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,9 +23,18 @@ final class Allowance<K> {
     private static final Logger LOG = LoggerFactory.getLogger(Allowance.class);
 
     private final Map<Line<K>, Gate> gates = new HashMap<>();
+    private final Duration patience;
 
     /** Reads and writes wait in different queues, so that quick reads would hide a backlog of writes. */
     private record Line<K>(K owner, boolean write) {}
+
+    Allowance() {
+        this(Gate.USUAL_PATIENCE);
+    }
+
+    Allowance(Duration patience) {
+        this.patience = patience;
+    }
 
     /** For refusing a request before its body is read. It may still be refused by {@link #run}. */
     void requireRoom(K owner, boolean write, Budget.Share share) {
@@ -43,7 +53,7 @@ final class Allowance<K> {
     <T> Future<T> run(K owner, boolean write, Budget.Share share, Supplier<Future<T>> work) {
         long entered = System.nanoTime();
         Line<K> line = new Line<>(owner, write);
-        Gate gate = gates.computeIfAbsent(line, _ -> new Gate(entered));
+        Gate gate = gates.computeIfAbsent(line, _ -> new Gate(entered, patience));
         if (gate.refuses(entered)) {
             return Future.failedFuture(new ProblemException(SHED));
         }

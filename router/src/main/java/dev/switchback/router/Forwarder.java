@@ -92,7 +92,7 @@ final class Forwarder {
         this.routes = routes;
         this.limits = limits;
         this.allowance = new Allowance<>();
-        this.searchAllowance = new Allowance<>();
+        this.searchAllowance = new Allowance<>(SearchRequest.STALL_LIMIT);
         this.paced = new Retries(vertx);
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
@@ -131,7 +131,7 @@ final class Forwarder {
     /** The choice of an agent, and of whether to try again, which is the same for every kind of call. */
     private abstract class Attempts<T> {
         final Promise<T> result = Promise.promise();
-        private final Backoff backoff = new Backoff(limits.retryFor());
+        private Backoff backoff = new Backoff(limits.retryFor());
         private final String path;
         private final Safety safety;
         final Budget.Share share;
@@ -238,6 +238,10 @@ final class Forwarder {
                         .onComplete(_ -> result.fail(new ProblemException(
                                 504, "outcome_unknown", "the write may or may not have been applied: " + why)));
             } else {
+                if (safety == Safety.SEARCH && !lostOnce) {
+                    // Its agent may rightly have held it for longer than tries go on.
+                    backoff = new Backoff(limits.retryFor());
+                }
                 lostOnce = true;
                 agentsSkipped += skip;
                 retryLater(why);

@@ -15,8 +15,8 @@ final class Gate {
     private static final long STALL = Duration.ofSeconds(1).toNanos();
     private static final long SHORT_DELAY = Duration.ofMillis(100).toNanos();
 
-    /** An agent gives a request up after 4 s, and a router stops trying after 5. */
-    private static final long FATAL_DELAY = Duration.ofSeconds(3).toNanos();
+    /** An agent gives a record's request up after this long, and a router stops trying a second later. */
+    static final Duration USUAL_PATIENCE = Duration.ofSeconds(4);
 
     private static final long FATAL_FOR = Duration.ofSeconds(3).toNanos();
 
@@ -30,6 +30,8 @@ final class Gate {
     private static final int FEWEST_THAT_SWAMP = 32;
     private static final int LOWEST_LIMIT = 4;
     private static final int OPEN = Integer.MAX_VALUE;
+
+    private final long fatalDelay;
 
     private int waiting;
     private int limit = OPEN;
@@ -48,8 +50,13 @@ final class Gate {
     /** What a request takes with no queue of ours before it. */
     private long ownDelay;
 
-    /** All times are in nanoseconds, as from {@link System#nanoTime}. */
-    Gate(long now) {
+    /**
+     * Moments are in nanoseconds, as from {@link System#nanoTime}.
+     *
+     * @param patience how long a request may stand in a queue before it fails
+     */
+    Gate(long now, Duration patience) {
+        fatalDelay = patience.toNanos() * 3 / 4;
         roundBegan = now;
         forgetQueue(now);
     }
@@ -122,7 +129,7 @@ final class Gate {
     private boolean hasStayedFatal(long now) {
         mostWaitingSince = Math.max(mostWaitingSince, waiting);
         boolean lasted = now - fatalSince >= FATAL_FOR;
-        if (quickest <= FATAL_DELAY || (lasted && waiting < NOT_SHRUNK * mostWaitingSince)) {
+        if (quickest <= fatalDelay || (lasted && waiting < NOT_SHRUNK * mostWaitingSince)) {
             fatalSince = now;
             mostWaitingSince = waiting;
             return false;

@@ -2,6 +2,7 @@ package dev.switchback.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.search.SearchRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class GateTest {
     private static final int ROOM = 4000;
 
-    private final Gate gate = new Gate(0);
+    private Gate gate = new Gate(0, Gate.USUAL_PATIENCE);
     private final Deque<Long> queue = new ArrayDeque<>();
     private long now;
     private long storeDelayMillis = 2;
@@ -61,6 +62,13 @@ class GateTest {
         assertThat(run(2000, 0, 3).refused()).isPositive();
 
         assertThat(run(2000, 3000, 10).refused()).isZero();
+    }
+
+    @Test
+    void manySlowSearchesAreNoOverloadWhileTheyHaveTimeLeft() {
+        gate = new Gate(0, SearchRequest.STALL_LIMIT);
+        storeDelayMillis = 6000;
+        assertThat(run(50, 1000, 30).refused()).isZero();
     }
 
     @Test

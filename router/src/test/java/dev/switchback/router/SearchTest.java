@@ -8,11 +8,11 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,12 +61,31 @@ class SearchTest extends RouterFixture {
 
     @Test
     void aSearchMayTakeLongerThanAWriteWhileItsAgentAnswersProbes() throws IOException {
-        start(limits(Duration.ZERO, SHORT, SHORT.multipliedBy(2), SHORT.multipliedBy(2)));
-        agent.script.add(request -> CompletableFuture.delayedExecutor(
-                        SHORT.multipliedBy(5).toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> request.response().end(Json.text(HITS))));
-
+        start(limits(LONG, SHORT, SHORT.multipliedBy(2), SHORT.multipliedBy(2)));
+        answerEverySearchLate(agent);
+        answerEverySearchLate(spareAgent);
         assertThat(get(SEARCH).body()).isEqualTo(HITS.body());
+    }
+
+    private static void answerEverySearchLate(FakeAgent slow) {
+        slow.script.add(request -> {
+            answerEverySearchLate(slow);
+            CompletableFuture.delayedExecutor(SHORT.multipliedBy(5).toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> request.response().end(Json.text(HITS)));
+        });
+    }
+
+    @Test
+    void oneThatIsLostAfterALongWaitIsSentOnceMore() throws Exception {
+        start(limits(SHORT, LONG.dividedBy(2), LONG, LONG));
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        agent.searched = HITS;
+        spareAgent.searched = HITS;
+        CompletableFuture<HttpResponse<String>> reply = sendAsync("GET", SEARCH, new byte[0]);
+        held.join();
+        Thread.sleep(SHORT);
+        held.join().response().reset();
+        assertThat(reply.join().body()).isEqualTo(HITS.body());
     }
 
     @Test

@@ -97,6 +97,18 @@ public final class IndexCourier {
                 couriers.map(courier -> courier.rounds.next(patience)).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** For a courier that nobody else uses. It gives up once the layout has failed for as long as would suspend it. */
+    void drainOnce() {
+        retire();
+        CompletableFuture<Done> drained = rounds.next(Backlog.LONGEST);
+        while (!drained.isDone()
+                && !(outage.hasFailed()
+                        && outage.lasting(WhenDown.SUSPEND_AFTER).isPresent())) {
+            LockSupport.parkNanos(Patience.POLL.toNanos());
+        }
+        drained.cancel(false);
+    }
+
     /** Why writers are held up by the layout, if they are. */
     Optional<String> trouble() {
         return excuses.areGiven()

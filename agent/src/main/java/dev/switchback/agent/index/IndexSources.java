@@ -5,6 +5,7 @@ import dev.switchback.protocol.LayoutId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexSources {
 
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration PATIENCE_ONCE_SILENT = Duration.ofMillis(30);
 
     private record Id(int shard, LayoutId layout) {}
@@ -53,9 +54,9 @@ final class IndexSources {
             rounds.retire();
         }
 
-        CompletableFuture<Answer> ask(boolean patient) {
+        CompletableFuture<Answer> ask(@Nullable Duration patience) {
             boolean wasSilent = silent;
-            return rounds.next(wasSilent && !patient ? PATIENCE_ONCE_SILENT : PATIENCE)
+            return rounds.next(Objects.requireNonNullElse(patience, wasSilent ? PATIENCE_ONCE_SILENT : PATIENCE))
                     .thenApply(unchanged -> new Answer(unchanged, true))
                     .exceptionally(_ -> {
                         if (!wasSilent) {
@@ -86,17 +87,17 @@ final class IndexSources {
 
     /** The shards that the layout may not match, by answers that are given after this call. */
     CompletableFuture<List<Integer>> changed(LayoutId layout) {
-        return ask(layout, false).thenApply(Answers::changed);
+        return ask(layout, null).thenApply(Answers::changed);
     }
 
-    /** @param patient to wait as long for a shard that was silent as for any other */
-    CompletableFuture<Answers> ask(LayoutId layout, boolean patient) {
+    /** @param patience absent for one who can do without a shard's word */
+    CompletableFuture<Answers> ask(LayoutId layout, @Nullable Duration patience) {
         questions.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
         List<CompletableFuture<Answer>> answers = IntStream.range(
                         0, index.slicing().shards())
                 .mapToObj(shard -> questions
                         .computeIfAbsent(new Id(shard, layout), Question::new)
-                        .ask(patient))
+                        .ask(patience))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new Answers(lacking(answers, Answer::unchanged), lacking(answers, Answer::fresh)));

@@ -73,7 +73,7 @@ final class IndexSuccession {
 
         // Asked last: an old shard that still feeds the layout has missed no write, and its drain was real.
         IndexSources.Answers ofOld =
-                predecessor.sources().ask(layout.id(), true).join();
+                predecessor.sources().ask(layout.id(), IndexSources.PATIENCE).join();
         if (ofOld.changed().isEmpty()
                 && ofOld.silent().isEmpty()
                 && IndexTrust.isRecorded(predecessor, layout, runs)
@@ -91,7 +91,7 @@ final class IndexSuccession {
     /** Nobody catches a layout up with the old store any more. */
     private boolean isBehindInOld(IndexLayout layout) {
         return heir.orders().suspends(layout.id())
-                || predecessor.sources().ask(layout.id(), false).join().silent().stream()
+                || predecessor.sources().ask(layout.id(), null).join().silent().stream()
                         .anyMatch(shard -> isOutOfReach(shard, layout))
                 || !predecessor.feed(0).fence().open()
                 || predecessor.sources().changed(layout.id()).join().stream()
@@ -125,7 +125,7 @@ final class IndexSuccession {
 
     /** The first shard bars the layout for a moment when it learns of a suspension that is long past. */
     private boolean isAnsweredByHeir(IndexLayout layout) {
-        IndexSources.Answers ofNew = heir.sources().ask(layout.id(), false).join();
+        IndexSources.Answers ofNew = heir.sources().ask(layout.id(), null).join();
         return ofNew.changed().isEmpty()
                 && ofNew.silent().isEmpty()
                 && heir.orders().suspension(layout.id()).stream()

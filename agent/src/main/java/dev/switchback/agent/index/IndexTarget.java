@@ -288,6 +288,9 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                         : orders.epoch().isAfter(seen.epoch()) || seen.outdated())) {
             return;
         }
+        if (orders.releasing()) {
+            index.sendLastWrites(shard);
+        }
         // The index first, so that a store which cannot be reached stops no write. A suspended one has been made.
         orders.attached().stream()
                 .filter(layout -> progressOf(seen, layout).isEmpty()

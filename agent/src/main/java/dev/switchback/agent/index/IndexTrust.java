@@ -26,9 +26,7 @@ import java.util.concurrent.TimeoutException;
  */
 final class IndexTrust {
 
-    private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
-    private static final Duration LAST_TRY = Duration.ofSeconds(1);
 
     /** What is running, and whether that is trusted. */
     private record Sight(Runs runs, boolean trusted) {}
@@ -57,13 +55,13 @@ final class IndexTrust {
         try {
             // A slow search is told from a store that hangs by the looks in between.
             while (true) {
-                long began = System.nanoTime();
                 Optional<SearchStore.Result> result = resultSoon(running);
-                patience.noteStoreWorked(began);
+                patience.noteProgress();
                 if (!look(layout, patience).runs().continues(before)) {
                     return Optional.empty();
                 }
                 if (result.isPresent()) {
+                    patience.noteProgress();
                     return result;
                 }
             }
@@ -97,10 +95,10 @@ final class IndexTrust {
 
     /** Pauses before another try, or fails early enough for this reason to be the one that the client hears. */
     static <T> Optional<T> awaitCatchUp(IndexLayout layout, String why, Patience patience) throws InterruptedException {
-        if (patience.left().compareTo(LAST_TRY) < 0) {
+        if (patience.isNearlyOver()) {
             throw new ProblemException(503, IndexReport.BEHIND, "the index " + layout.concreteIndex() + " " + why);
         }
-        Thread.sleep(POLL);
+        Thread.sleep(Patience.POLL);
         return Optional.empty();
     }
 
@@ -108,12 +106,9 @@ final class IndexTrust {
         looks.keySet().removeIf(id -> index.layout(id).isEmpty());
         trusted.keySet().retainAll(looks.keySet());
         Rounds<Sight> rounds = looks.computeIfAbsent(layout.id(), _ -> looksAt(layout));
-        try {
-            return rounds.next(patience.left()).get();
-        } catch (ExecutionException late) {
-            throw new ProblemException(
-                    503, "search_unavailable", rounds.trouble().orElse("the index did not answer in time"));
-        }
+        return patience.await(rounds::next)
+                .orElseThrow(() -> new ProblemException(
+                        503, "search_unavailable", rounds.trouble().orElse("the index did not answer in time")));
     }
 
     private Rounds<Sight> looksAt(IndexLayout layout) {

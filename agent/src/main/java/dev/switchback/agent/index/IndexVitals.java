@@ -9,10 +9,12 @@ import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.IndexSuspension;
+import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Suspensions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers when one shard needs a layout suspended, and when it could wait for that layout again. */
@@ -59,10 +61,7 @@ final class IndexVitals {
         courier.slowStoreLimit().noteSuspended(suspended);
         Outage looks = looks(suspended);
         // The first words stay, since each change of them would enter the controllers' log.
-        failure = vitals.loss(LOST_AFTER, courier.outage(), looks)
-                .or(courier::overrun)
-                .map(why -> failure == null ? why : failure)
-                .orElse(null);
+        failure = loss(looks).map(why -> failure == null ? why : failure).orElse(null);
 
         Suspensions.Standing standing =
                 index.feed(shard).suspensions(layout.id()).standing().orElse(null);
@@ -80,9 +79,17 @@ final class IndexVitals {
 
     /** To be asked several times a second while {@link #condition} is not. It does not ask the shard. */
     boolean isLost() {
-        return vitals.loss(LOST_AFTER, courier.outage(), looks(false))
-                .or(courier::overrun)
-                .isPresent();
+        return loss(looks(false)).isPresent();
+    }
+
+    /** Where no write waits, a suspension frees nobody and stops searches, so a pause of the cluster is sat out. */
+    private Optional<String> loss(Outage looks) {
+        return vitals.loss(LOST_AFTER, courier.outage(), looks)
+                .filter(_ -> index.orders().awaits(layout.id())
+                        || Stream.of(courier.outage(), looks)
+                                .anyMatch(calls ->
+                                        calls.trouble(SearchRequest.STALL_LIMIT).isPresent()))
+                .or(courier::overrun);
     }
 
     /** Where a layout may not be suspended, only this tells of its loss while nobody writes. */

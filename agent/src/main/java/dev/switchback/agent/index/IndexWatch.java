@@ -37,6 +37,8 @@ final class IndexWatch implements AutoCloseable {
     /** Not often, since counting tombstones makes an index that nobody searches refresh itself for a while. */
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(10);
 
+    private static final Duration COLLECTION_RETRY = Duration.ofSeconds(30);
+
     /** An alias that somebody adds shows tombstones for about three times as long. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(1);
 
@@ -61,6 +63,7 @@ final class IndexWatch implements AutoCloseable {
     private final IndexSourceWatch sources;
     private final Loops loops = new Loops();
     private long checkpointDueNanos = System.nanoTime();
+    private long collectionDueNanos = System.nanoTime();
     private @Nullable Runs lastRuns;
     private @Nullable Runs trustedRuns;
     private long door;
@@ -80,9 +83,12 @@ final class IndexWatch implements AutoCloseable {
     }
 
     IndexWatch start() {
-        loops.start(layout.concreteIndex() + " tombstones", new Signal(), COLLECTION_INTERVAL, () -> {
+        loops.start(layout.concreteIndex() + " tombstones", new Signal(), COLLECTION_RETRY, () -> {
             try {
-                writeAliases.collectTombstones();
+                if (System.nanoTime() - collectionDueNanos >= 0) {
+                    writeAliases.collectTombstones();
+                    collectionDueNanos = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
+                }
             } catch (StoreException e) {
                 LOG.warn("the tombstones of {} stay for now: {}", layout.concreteIndex(), e.getMessage());
             }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class Refreshes {
     private final IndexLayout layout;
     private final Runnable drain;
     private final Rounds<Done> rounds;
+    private final AtomicLong steps = new AtomicLong();
     private final HeardBookmarks heard = new HeardBookmarks();
     private HeardBookmarks heardBeforeLatest = new HeardBookmarks();
 
@@ -64,8 +66,12 @@ final class Refreshes {
         long began = System.nanoTime();
         HeardBookmarks before = heard.copy();
         drain.run();
+        if (!rounds.outage().hasFailed()) {
+            steps.incrementAndGet();
+        }
         long drained = System.nanoTime();
         store.refresh(layout);
+        steps.incrementAndGet();
         synchronized (this) {
             if (!cover(began)) {
                 latestBeganNanos = began;
@@ -73,6 +79,11 @@ final class Refreshes {
             }
         }
         return Duration.ofNanos(System.nanoTime() - drained);
+    }
+
+    /** How many drains and refreshes have ended. The drain before a refresh that is only tried again does not count. */
+    long steps() {
+        return steps.get();
     }
 
     Optional<String> trouble() {

@@ -5,12 +5,15 @@ import dev.switchback.protocol.Done;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.protocol.search.IndexSuspension;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -18,49 +21,51 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
 final class Searches {
 
-    /** Just less than a router waits. A search may have to sit out the refresh under way, and then its own. */
-    private static final Duration PATIENCE = Duration.ofSeconds(7);
-
-    private static final Duration SAT_OUT = Duration.ofSeconds(5);
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
     private static final int AT_ONCE = 64;
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
     private static final Duration LULL_POLL = Duration.ofMillis(2);
 
-    /** The refresh of a layout that is being switched away from is of no use, and may never come. */
-    private static final Duration FENCE_POLL = Duration.ofMillis(50);
-
     private final ServedIndex index;
     private final Executor threads;
+    private final LongSupplier patienceClockNanos;
     private final IndexTrust trust;
     private final Rounds<Feed.Fence> checks;
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
+    private final Map<IndexSuspension, ReturnOutlook> outlooks = new ConcurrentHashMap<>();
     private final Set<LayoutId> copied = ConcurrentHashMap.newKeySet();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private final AtomicLong latestSwitch = new AtomicLong();
     private volatile Feed.@Nullable Fence known;
-    private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
 
-    Searches(ServedIndex index, Executor threads) {
+    Searches(ServedIndex index, Executor threads, LongSupplier patienceClockNanos) {
+        this.patienceClockNanos = patienceClockNanos;
         this.index = index;
         this.threads = threads;
         this.trust = new IndexTrust(index, threads);
         this.checks = new Rounds<>(
                 "the search fence", threads, round -> round.answer(index.feed(0).fence()));
+    }
+
+    void ordersChanged() {
+        List<IndexSuspension> standing = index.orders().suspensions().stream()
+                .filter(step -> !step.lifted())
+                .toList();
+        outlooks.keySet().retainAll(standing);
+        standing.forEach(step -> outlooks.computeIfAbsent(step, _ -> new ReturnOutlook(patienceClockNanos)));
     }
 
     /** It blocks, and fails with a {@link ProblemException}. */
@@ -106,16 +111,19 @@ final class Searches {
 
     private SearchReply search(SearchRequest request, long arrived, BooleanSupplier superseded)
             throws InterruptedException {
-        Patience patience = new Patience(arrived, PATIENCE);
+        Patience patience = new Patience(patienceClockNanos);
         Feed.Fence seen = known;
-        Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(patience);
+        Feed.Fence fence =
+                seen != null && seen.open() && suspended(request, seen).isEmpty() ? seen : check(patience);
+        Feed.Fence tried = null;
         while (true) {
             if (superseded.getAsBoolean()) {
                 // Its router sends it again.
                 throw unavailable("no_orders", "other shards have come to feed the index");
             }
-            if (isSuspended(request, fence)) {
-                sitOutOrRefuse(request, arrived);
+            Optional<IndexLayout> suspended = suspended(request, fence);
+            if (suspended.isPresent()) {
+                sitOutOrRefuse(request, suspended.get(), patience);
                 fence = check(patience);
                 continue;
             }
@@ -126,6 +134,10 @@ final class Searches {
                 Thread.sleep(CLOSED_POLL);
                 fence = check(patience);
                 continue;
+            }
+            if (!fence.equals(tried)) {
+                patience.noteProgress();
+                tried = fence;
             }
             Optional<SearchReply> reply;
             try {
@@ -138,7 +150,6 @@ final class Searches {
             }
             Feed.Fence after = check(patience);
             if (reply.isPresent() && after.equals(fence)) {
-                servedNanos = request.layout() == null ? System.nanoTime() : servedNanos;
                 return reply.get();
             }
             fence = after;
@@ -151,25 +162,39 @@ final class Searches {
                 || index.orders().lastSwitch().isAfter(fence.epoch());
     }
 
-    /** A short suspension only delays searches. A long one refuses them at once, so that they do not pile up. */
-    private void sitOutOrRefuse(SearchRequest request, long arrived) throws InterruptedException {
-        if (request.layout() != null || System.nanoTime() - Math.min(arrived, servedNanos) > SAT_OUT.toNanos()) {
+    /** Once the orders have lifted a suspension, only a refresh is missing, and the search's own patience decides. */
+    private void sitOutOrRefuse(SearchRequest request, IndexLayout layout, Patience patience)
+            throws InterruptedException {
+        patience.noteSteps(refreshes(layout).steps());
+        boolean endsSoon = index.orders()
+                .suspension(layout.id())
+                .map(outlooks::get)
+                .map(outlook -> outlook.isGood(() -> couldAnswer(layout)))
+                .orElse(true);
+        if (!endsSoon || patience.isNearlyOver()) {
             throw unavailable(
                     WhenDown.SUSPENDED,
                     "the layout is suspended, and answers no search until it has caught up; see: switchback status "
                             + request.index());
         }
-        Thread.sleep(FENCE_POLL);
+        Thread.sleep(Patience.POLL);
+    }
+
+    private CompletableFuture<Boolean> couldAnswer(IndexLayout layout) {
+        IndexPulse pulse = index.pulse(layout);
+        pulse.beat();
+        return refreshes(layout).next(DRAIN_PATIENCE).thenApply(_ -> pulse.isTrusted());
     }
 
     /** The fence decides. The orders are asked too, since a restore of its shard may have taken it back. */
-    private boolean isSuspended(SearchRequest request, Feed.Fence fence) {
+    private Optional<IndexLayout> suspended(SearchRequest request, Feed.Fence fence) {
         return index.layouts()
                 .filter(layout -> request.layout() == null
                         ? layout.id().equals(fence.serving())
                         : layout.name().equals(request.layout()))
-                .anyMatch(layout ->
-                        fence.barred().contains(layout.id()) || index.orders().suspends(layout.id()));
+                .filter(layout ->
+                        fence.barred().contains(layout.id()) || index.orders().suspends(layout.id()))
+                .findFirst();
     }
 
     /** Empty if the fence moved while it waited, or the layout has restarted. */
@@ -190,12 +215,16 @@ final class Searches {
         if (!request.eventual() && !layout.id().equals(fence.serving())) {
             requireCopied(layout);
         }
-        CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), !request.eventual());
+        CompletableFuture<IndexSources.Answers> asked =
+                index.sources().ask(layout.id(), request.eventual() ? null : SearchRequest.STORE_LIMIT);
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.suffice(request, arrived) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
-        IndexSources.Answers answers = asked.join();
+        IndexSources.Answers answers = patience.await(_ -> asked)
+                .orElseThrow(() -> unavailable(
+                        IndexReport.BEHIND,
+                        "the index " + layout.concreteIndex() + " may be behind a shard that does not answer"));
         if (!request.eventual() && !answers.silent().isEmpty()) {
             return IndexTrust.awaitCatchUp(
                     layout, "may be behind shard " + answers.silent().getFirst() + ", which does not answer", patience);
@@ -224,44 +253,41 @@ final class Searches {
         copied.add(layout.id());
     }
 
+    /** The refresh of a layout that is being switched away from is of no use, and may never come. */
     private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, Patience patience) throws InterruptedException {
-        CompletableFuture<Done> refreshed = shared.next(left(patience));
-        while (true) {
-            try {
-                refreshed.get(FENCE_POLL.toMillis(), TimeUnit.MILLISECONDS);
-                return true;
-            } catch (ExecutionException late) {
-                throw unavailable(
-                        "search_unavailable",
-                        shared.trouble().orElse("the index did not get the writes of every shard in time"));
-            } catch (TimeoutException slow) {
+        patience.noteSteps(shared.steps());
+        CompletableFuture<Done> refreshed = shared.next(SearchRequest.ALL_RUNS_LIMIT);
+        try {
+            while (Patience.resultSoon(refreshed).isEmpty()) {
+                patience.noteSteps(shared.steps());
+                if (patience.isNearlyOver() || refreshed.isCompletedExceptionally()) {
+                    throw unavailable(
+                            "search_unavailable",
+                            shared.trouble().orElse("the index did not get the writes of every shard in time"));
+                }
                 if (!check(patience).equals(fence)) {
-                    // Or it would be made all the same, and slow the switch's own.
-                    refreshed.cancel(false);
                     return false;
                 }
             }
+            patience.noteProgress();
+            return true;
+        } finally {
+            // Or it would be made all the same, and slow a switch's own.
+            refreshed.cancel(false);
         }
     }
 
     private Feed.Fence check(Patience patience) throws InterruptedException {
-        try {
-            Feed.Fence fence = checks.next(left(patience)).get();
-            known = fence;
-            latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
-            return fence;
-        } catch (ExecutionException late) {
-            throw unavailable(
-                    "search_unavailable", "the search fence on the dataset's first shard is closed, or out of reach");
-        }
-    }
-
-    private static Duration left(Patience patience) {
-        Duration left = patience.left();
-        if (!left.isPositive()) {
+        if (!patience.left().isPositive()) {
             throw unavailable("search_unavailable", "the index is being switched, or does not answer");
         }
-        return left;
+        Feed.Fence fence = patience.await(checks::next)
+                .orElseThrow(() -> unavailable(
+                        "search_unavailable",
+                        "the search fence on the dataset's first shard is closed, or out of reach"));
+        known = fence;
+        latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
+        return fence;
     }
 
     private static ProblemException unavailable(String code, String why) {

@@ -1,6 +1,7 @@
 package dev.switchback.agent.index;
 
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -38,6 +39,7 @@ final class ServedIndex {
     private final @Nullable BiPredicate<List<String>, Version> resender;
     private final @Nullable IndexSuccession succession;
     private volatile IndexOrders orders;
+    private volatile @Nullable IndexLayout released;
 
     ServedIndex(IndexOrders orders, Slicing slicing, SearchStore store, IntFunction<Feed> openFeed, Executor threads) {
         this(orders, slicing, store, openFeed, threads, null, null);
@@ -63,10 +65,17 @@ final class ServedIndex {
         this.openFeed = openFeed;
         this.threads = threads;
         this.sources = new IndexSources(this, threads);
-        this.searches = new Searches(this, threads);
+        this.searches = new Searches(this, threads, System::nanoTime);
     }
 
     void obey(IndexOrders next) {
+        if (next.releasing() && !orders.releasing()) {
+            released = Optional.ofNullable(orders.serving())
+                    .map(Route::authority)
+                    .filter(id -> !orders.suspends(id))
+                    .flatMap(this::layout)
+                    .orElse(null);
+        }
         orders = next;
         succession().ifPresent(each -> each.predecessor().obey(next));
         couriers.entrySet().removeIf(entry -> {
@@ -77,6 +86,7 @@ final class ServedIndex {
             return gone;
         });
         couriers.values().forEach(IndexCourier::ordersChanged);
+        searches.ordersChanged();
         pulses.keySet().removeIf(id -> layout(id).isEmpty());
     }
 
@@ -162,6 +172,14 @@ final class ServedIndex {
                 layout,
                 () -> IntStream.range(0, slicing.shards())
                         .allMatch(shard -> feed(shard).predates(layout.id())));
+    }
+
+    /** A release ends the outbox, so the layout that stays first gets what is queued, unless it is down. */
+    void sendLastWrites(int shard) {
+        IndexLayout staying = released;
+        if (staying != null) {
+            new IndexCourier(this, shard, staying, threads).drainOnce();
+        }
     }
 
     /** Returns once the layout has all that these shards have committed, be it suspended or not. */

@@ -90,7 +90,7 @@ public final class Outage {
     }
 
     /** The same, but a failure is told at once. */
-    synchronized Optional<String> trouble(Duration patience) {
+    public synchronized Optional<String> trouble(Duration patience) {
         return lasting(failure == null ? patience : Duration.ZERO);
     }
 

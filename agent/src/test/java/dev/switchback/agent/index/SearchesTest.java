@@ -3,6 +3,7 @@ package dev.switchback.agent.index;
 import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -27,8 +28,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.Test;
 class SearchesTest {
     private static final IndexLayout OLD = layout("old", 2);
     private static final IndexLayout NEW = layout("new", 5);
+    private static final SearchRequest ORDINARY = new SearchRequest("staff", Map.of(), "", false, null);
+    private static final Duration SLOW_STEP = Duration.ofSeconds(8);
 
     private final AtomicReference<Feed.Fence> fence = new AtomicReference<>(openAt(OLD));
     private final CompletableFuture<Boolean> oldRefreshBegan = new CompletableFuture<>();
@@ -45,7 +48,11 @@ class SearchesTest {
     private final AtomicInteger newRefreshes = new AtomicInteger();
     private final AtomicInteger fenceReads = new AtomicInteger();
     private final ServedIndex index = index();
-    private final Searches searches = index.searches();
+    private volatile Duration tick = Duration.ZERO;
+    private final AtomicLong clock = new AtomicLong();
+    private final Searches searches =
+            new Searches(index, Thread::startVirtualThread, () -> clock.addAndGet(tick.toNanos()));
+    private volatile Runnable duringRefresh = () -> {};
     private volatile IntConsumer beforeFenceRead = _ -> {};
     private volatile Runnable duringSearch = () -> {};
     private volatile BooleanSupplier shardSays = () -> true;
@@ -101,7 +108,7 @@ class SearchesTest {
         SearchRequest named = new SearchRequest("staff", Map.of(), "", true, "new");
         duringSearch = () -> fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 3, true, OLD.id(), List.of(NEW.id())));
 
-        assertThatThrownBy(() -> searches.search(named)).hasMessageContaining("suspended");
+        assertThat(refusalOf(named)).hasMessageContaining("suspended");
     }
 
     @Test
@@ -119,11 +126,40 @@ class SearchesTest {
     @Test
     void theTimeThatTheStoreTakesOverASearchIsNotCountedAsWaiting() throws InterruptedException {
         fence.set(openAt(NEW));
-        duringSearch = () -> LockSupport.parkNanos(Duration.ofMillis(7_100).toNanos());
+        duringSearch = () -> pass(SearchRequest.STORE_LIMIT);
 
-        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", false, null))
-                        .status())
-                .isEqualTo(200);
+        assertThat(searches.search(ORDINARY).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSearchWhoseEveryStepIsSlowIsAnswered() throws InterruptedException {
+        fence.set(openAt(NEW));
+        duringRefresh = () -> pass(SLOW_STEP);
+        duringSearch = duringRefresh;
+        beforeFenceRead = reads -> pass(reads == 1 ? SLOW_STEP : Duration.ZERO);
+        assertThat(searches.search(ORDINARY).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSuspensionThatEndsSoonOnlyDelaysASearch() throws InterruptedException {
+        Feed.Fence barred = new Feed.Fence(Epoch.NONE, Epoch.NONE, 3, false, NEW.id(), List.of(NEW.id()));
+        beforeFenceRead = reads -> {
+            pass(reads == 2 ? SLOW_STEP : Duration.ZERO);
+            fence.set(reads < 4 ? barred : openAt(NEW));
+        };
+        assertThat(searches.search(ORDINARY).status()).isEqualTo(200);
+    }
+
+    private void pass(Duration time) {
+        clock.addAndGet(time.toNanos());
+    }
+
+    /** Only here does a search's time pass by itself. */
+    private ProblemException refusalOf(SearchRequest request) {
+        tick = Duration.ofMillis(200);
+        ProblemException refusal = catchThrowableOfType(ProblemException.class, () -> searches.search(request));
+        tick = Duration.ZERO;
+        return refusal;
     }
 
     private Object search(Object[] values) {
@@ -138,7 +174,7 @@ class SearchesTest {
         assertThat(searches.search(eventual).layout()).isEqualTo("new");
 
         fence.set(openAt(OLD));
-        assertThatThrownBy(() -> searches.search(eventual)).isInstanceOf(ProblemException.class);
+        assertThat(refusalOf(eventual)).isInstanceOf(ProblemException.class);
         fence.set(openAt(NEW));
         assertThat(searches.search(eventual).layout()).isEqualTo("new");
     }
@@ -176,7 +212,7 @@ class SearchesTest {
         fence.set(openAt(NEW));
         outbox = List.of(new Feed.Entry(List.of("1"), new Version(new Epoch(1), 1), "{}", null, 0));
 
-        searches.search(new SearchRequest("staff", Map.of(), "", false, null));
+        searches.search(ORDINARY);
         assertThat(refreshesBeforeSending).isZero();
         assertThat(newRefreshes).hasValue(1);
     }
@@ -185,9 +221,7 @@ class SearchesTest {
     void whileAShardIsSilentOnlyAnEventualSearchIsAnswered() throws InterruptedException {
         fence.set(openAt(NEW));
         shardSays = testEnded::join;
-
-        assertThatThrownBy(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)))
-                .isInstanceOf(ProblemException.class);
+        assertThat(refusalOf(ORDINARY)).isInstanceOf(ProblemException.class);
         assertThat(searches.search(new SearchRequest("staff", Map.of(), "", true, null))
                         .layout())
                 .isEqualTo("new");
@@ -215,14 +249,14 @@ class SearchesTest {
     }
 
     private FutureTask<SearchReply> waitingSearch() {
-        FutureTask<SearchReply> search =
-                new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));
+        FutureTask<SearchReply> search = new FutureTask<>(() -> searches.search(ORDINARY));
         Thread.startVirtualThread(search);
         oldRefreshBegan.join();
         return search;
     }
 
     private Object refresh(Object[] layout) {
+        duringRefresh.run();
         return layout[0].equals(NEW)
                 ? newRefreshes.incrementAndGet()
                 : oldRefreshBegan.complete(true) && testEnded.join();

@@ -56,7 +56,9 @@ public final class SearchLoad implements AutoCloseable {
     public static final String PATH = "/v1/indexes/" + ExpectedDocuments.INDEX + "/_search";
     private static final int RECENT_KEYS = 4;
     private static final int HOT_KEYS = 4;
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** Longer than a router holds a search that keeps getting further. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(80);
 
     private final FleetInfo fleet;
     private final Load load;

@@ -230,7 +230,7 @@ final class Cluster implements AutoCloseable {
         status().indexes().forEach(index -> operator.run("release", "--index", index.name()));
         status.datasets().forEach(dataset -> operator.run("release", dataset.name()));
         if (fleet.search() != null) {
-            SearchServer.of(fleet).web().call("DELETE", "/*", "");
+            SearchServer.of(fleet).web().call("DELETE", "/*?expand_wildcards=all", "");
         }
         dropTables();
     }

@@ -29,6 +29,8 @@ class SearchAliasesIT extends SearchScenario {
         awaitRestAt(Phase.WINDOW);
         finish();
         records.delete(1).expect(204);
+        // The write was only queued, and a routed search waits for it.
+        assertThat(nameFound(1)).isEmpty();
 
         for (String alias : List.of("staff", "late")) {
             assertThat(indexes(alias)).containsExactly(concreteIndex(migration));

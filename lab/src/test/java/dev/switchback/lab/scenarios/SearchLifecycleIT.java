@@ -218,6 +218,21 @@ class SearchLifecycleIT extends SearchScenario {
     }
 
     @Test
+    void aReleasedIndexHasTheWritesThatWereStillQueued() {
+        buildIndex();
+        String kept = concreteIndex(first);
+        int added = 20_000;
+        sql.run("INSERT INTO employees SELECT %d + n * %d, 'Queued' FROM generate_series(1, %d) n"
+                .formatted(ANN, Cluster.SHARDS, added));
+        operator.run("release", "--index", INDEX);
+        assertThat(openSearch
+                        .call("GET", "/" + kept + "/_count", "")
+                        .get("count")
+                        .asInt())
+                .isEqualTo(EMPLOYEES.count() + added);
+    }
+
+    @Test
     void aRollbackOfEverythingAndAReleaseLeaveTheShardsAsTheyWereFound() {
         buildIndex();
         startLoad();

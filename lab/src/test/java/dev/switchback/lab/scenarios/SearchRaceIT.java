@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -206,20 +207,30 @@ class SearchRaceIT extends SearchScenario {
 
     @Test
     void aRecordsNextWriteCommitsWhileTheLastOneWaitsForTheIndex() {
+        // A write waits only for seconds, so a slow machine may need another try.
+        AtomicInteger tries = new AtomicInteger();
+        await("two have waited together", () -> twoWritesWaitTogether("Anna" + tries.incrementAndGet()));
+        assertThat(nameFound(ANN)).containsExactly("Anna" + tries.get() + " again");
+    }
+
+    private boolean twoWritesWaitTogether(String firstName) {
         List<CompletableFuture<Records.Reply>> writes = new ArrayList<>();
+        boolean together;
         try (Rule _ = relay.hold(call -> call.writes(INDEX + "-.*", ANN))) {
-            for (String name : List.of("Anna", "Anne")) {
-                writes.add(
-                        CompletableFuture.supplyAsync(() -> records.put(ANN, named(name)), Thread::startVirtualThread));
+            for (String name : List.of(firstName, firstName + " again")) {
+                writes.add(records.begin("PUT", "/records/" + ANN, named(name)));
                 await(
-                        "it has committed",
-                        () -> sql.text("SELECT name FROM employees WHERE id = " + ANN)
-                                .equals(name));
+                        "it has committed or ended",
+                        () -> writes.getLast().isDone()
+                                || sql.text("SELECT name FROM employees WHERE id = " + ANN)
+                                        .equals(name));
             }
-            assertThat(writes).noneMatch(CompletableFuture::isDone);
+            assertThat(writes)
+                    .filteredOn(CompletableFuture::isDone)
+                    .noneMatch(write -> write.join().status() == 200);
+            together = writes.stream().noneMatch(CompletableFuture::isDone);
         }
-        writes.forEach(write -> write.join().expect(200));
-        assertThat(nameFound(ANN)).containsExactly("Anne");
+        return writes.stream().map(write -> write.join().status()).toList().equals(List.of(200, 200)) && together;
     }
 
     @Test

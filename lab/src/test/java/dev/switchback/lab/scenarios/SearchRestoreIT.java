@@ -7,6 +7,7 @@ import dev.switchback.lab.scenarios.SearchRelay.Rule;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.spec.WhenDown;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,8 @@ class SearchRestoreIT extends SearchScenario {
         start("--wait");
         Runnable putBack = cluster.snapshotDisk(SERVER);
         changeDeleteAndAdd();
+        expectTheChanges();
+        awaitLaterWitnesses();
         // Then only the index itself can tell that it ever had Bob.
         collectTombstoneOf(BOB);
         steerVerification(whenDown, "pause", migration);
@@ -135,6 +138,7 @@ class SearchRestoreIT extends SearchScenario {
     void anEmptyDiskIsFilledAgain() {
         buildThroughTheRelay(WhenDown.SUSPEND);
         changeDeleteAndAdd();
+        expectTheChanges();
         steerVerification(WhenDown.SUSPEND, "pause", INDEX);
         cluster.destroy(SERVER);
         cluster.restartWhatIsDown();
@@ -178,6 +182,15 @@ class SearchRestoreIT extends SearchScenario {
         await("writes go on", () -> records.put(ANN, named("Anna")).status() == 200);
         awaitRestAt(Phase.VERIFIED);
         expectRecordsIn(first, migration);
+    }
+
+    /** A disk that has the last checkpoint is not an old one. The first may have been under way. */
+    private void awaitLaterWitnesses() {
+        String query = "SELECT witness FROM switchbackix_employees.layouts";
+        for (int checkpoint = 0; checkpoint < 2; checkpoint++) {
+            List<String> before = sql.texts(query);
+            await("each layout has had a checkpoint", () -> Collections.disjoint(before, sql.texts(query)));
+        }
     }
 
     /** Witnesses aside. */

@@ -227,6 +227,7 @@ class SearchSuspensionIT extends SearchScenario {
     void pastTheBoundNothingIsKeptAndTheLayoutIsComparedAfresh() {
         buildIndex();
         records.put(BOB, named("Bob")).expect(201);
+        assertThat(nameFound(BOB)).containsExactly("Bob");
         blockWrites(first, true);
         records.put(ANN, named("Anna")).expect(200);
         records.delete(BOB).expect(204);

@@ -62,6 +62,7 @@ class SearchVerificationIT extends SearchScenario {
         String index = "/" + concreteIndex(first);
         records.put(BOB, named("Bob")).expect(201);
 
+        assertThat(nameFound(BOB)).containsExactly("Bob");
         List<String> replies = new CopyOnWriteArrayList<>();
         try (SearchRelay.Rule _ = relay.answer(call -> call.path().matches(".*/(_search|_mget).*"), call -> {
             SearchRelay.Answer answer = relay.pass(call);
@@ -110,6 +111,7 @@ class SearchVerificationIT extends SearchScenario {
     void theNextWriteLandsOnADocumentThatAnOutsiderHasUpdated() {
         buildIndex();
         records.put(ANN, named("Ann")).expect(201);
+        assertThat(nameFound(ANN)).containsExactly("Ann");
         String document = "/" + concreteIndex(first) + "/_doc/" + ANN;
 
         openSearch.call("POST", document.replace("_doc", "_update"), "{\"doc\": {\"name\": \"Eve\"}}");

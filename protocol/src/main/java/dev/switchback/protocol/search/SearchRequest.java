@@ -29,6 +29,9 @@ public record SearchRequest(
         this(index, parameters, body, eventual, layout, null, null);
     }
 
+    /** How long one waits while nothing that it needs gets any further. A call to the cluster has as long. */
+    public static final Duration STALL_LIMIT = Duration.ofSeconds(10);
+
     /** How long the store may take over one. */
     public static final Duration STORE_LIMIT = Duration.ofSeconds(30);
 

@@ -111,7 +111,7 @@ final class Fixtures {
     }
 
     Reply attempt(String method, String path, String body) {
-        return direct.send(Call.of(method, path, json(body)));
+        return direct.send(Call.of(method, path, json(body)).within(Duration.ofMinutes(3)));
     }
 
     JsonNode call(String method, String path, String body) {

@@ -10,7 +10,7 @@ import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.WriteAliases;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -24,8 +24,8 @@ class LiveOnlyTest extends OnAServer {
     private static final IndexLayout LAYOUT =
             Fixtures.layout(Fixtures.building("graves", SETTINGS, Fixtures.MAPPINGS), 1);
 
-    @BeforeAll
-    static void fill() {
+    @BeforeEach
+    void fill() {
         store.create(LAYOUT, () -> true);
         store.write(
                 LAYOUT,

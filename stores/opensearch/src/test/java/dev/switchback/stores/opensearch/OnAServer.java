@@ -17,12 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Tests of the search store on a real server, which they all share. Each has indexes of its own. */
+/** Tests of the search store on a real server, which they all share. Each begins with no index. */
 @Timeout(300)
 @ExtendWith(OnAServer.Starter.class)
 abstract class OnAServer {
@@ -47,6 +48,10 @@ abstract class OnAServer {
             server = new LoneSearchServer(dir);
             store = open(server.url());
             behind = new Fixtures(server.url(), http);
+            // Each look at the disks lifts the blocks with which tests stand in for a full one.
+            behind.call("PUT", "/_cluster/settings", """
+                    {'persistent':{'cluster.routing.allocation.disk.threshold_enabled':false,
+                     'cluster.blocks.create_index.auto_release':false}}""");
             AutoCloseable stop = () -> {
                 DRIVER.close();
                 http.close();
@@ -55,6 +60,12 @@ abstract class OnAServer {
             };
             context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).put(Starter.class, stop);
         }
+    }
+
+    @AfterEach
+    final void deleteEveryIndex() {
+        behind.attempt("PUT", "/*/_settings?expand_wildcards=all", "{'index.blocks.read_only':false}");
+        behind.call("DELETE", "/*?expand_wildcards=all", "");
     }
 
     static SearchStore open(String... urls) {

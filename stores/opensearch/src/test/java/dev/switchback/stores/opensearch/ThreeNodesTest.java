@@ -77,7 +77,7 @@ class ThreeNodesTest {
     @AfterEach
     void mend() throws Exception {
         nodes.mend();
-        at("search-0").call("GET", "/_cluster/health?wait_for_nodes=3", "");
+        at("search-0").call("GET", "/_cluster/health?wait_for_nodes=3&timeout=2m", "");
         at("search-0").call("DELETE", "/" + layout.concreteIndex(), "");
     }
 
@@ -271,7 +271,7 @@ class ThreeNodesTest {
                         "PUT",
                         "/" + layout.concreteIndex() + "/_settings",
                         "{'number_of_replicas':" + replicas + ",'routing.allocation.require._name':null}");
-        at(primary).call("GET", "/_cluster/health?wait_for_status=green&wait_for_events=languid", "");
+        at(primary).call("GET", "/_cluster/health?wait_for_status=green&wait_for_events=languid&timeout=2m", "");
         return primary;
     }
 

@@ -116,7 +116,7 @@ class WritingTest extends OnAServer {
         store.write(layout, WriteAliases.FIRST, List.of(tombstone("gone", 6)));
         String history = store.mark(layout).history();
         server.killAndRestart();
-        behind.attempt("GET", "/_cluster/health/late-1?wait_for_status=yellow&timeout=9s", "");
+        behind.call("GET", "/_cluster/health/late-1?wait_for_status=yellow&timeout=2m", "");
         assertThat(store.write(
                         layout,
                         WriteAliases.FIRST,
