@@ -208,7 +208,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [An alias that was added after a cutover did not follow the rollback, and was deleted](alias-lost-in-rollback.md) | fixed |
 |  | [An earlier disk's partitions were told by their names alone](stale-disk-partitions-by-name.md) | partly fixed |
 |  | [An emptied old store was not filled if two records referred to each other](refill-stops-at-mutual-keys.md) | fixed |
-|  | [An empty search cluster is not filled if the first shard has gone back to before the index](empty-cluster-and-earlier-first-shard.md) | open |
+|  | [An empty search cluster is not filled if the first shard has gone back to before the index](empty-cluster-and-earlier-first-shard.md) | fixed |
 |  | [An exclusion constraint with `<>` on the key was taken for a rule within one record](exclusion-on-key-taken-for-local.md) | fixed |
 |  | [An index that went back together with the first shard was trusted](index-and-first-shard-restored-together.md) | fixed |
 |  | [An old store on an earlier disk lost a rule and never got its successor](stale-disk-lacks-added-rule.md) | fixed |

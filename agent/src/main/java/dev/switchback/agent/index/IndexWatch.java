@@ -153,8 +153,7 @@ final class IndexWatch implements AutoCloseable {
         }
         Checkpoints.Trust trust = shards.getFirst().trust().orElse(null);
         if (trust == null) {
-            // It needs no other shard, so that an upgraded agent's searches wait for none.
-            vouchFor(runs, 0, 0);
+            trustAnew(runs);
         } else if (runs.continues(trust.runs())) {
             behind = null;
             wasTrusted = true;
@@ -168,6 +167,19 @@ final class IndexWatch implements AutoCloseable {
             door = writeAliases.keepOpen();
             checkpoint(runs, trust);
         }
+    }
+
+    /** The layout is new, unless another shard has kept a witness: then shard 0 has gone back, and the index may have too. */
+    void trustAnew(Runs runs) throws InterruptedException {
+        long latest = latestWitness(places(), new Checkpoints.Trust(0, runs));
+        if (latest > 0 && index.store().judge(layout, latest) == Disk.OLD) {
+            if (!catchUp(runs, new Checkpoints.Trust(latest, runs))) {
+                return;
+            }
+            index.store().refresh(layout);
+            door = writeAliases.keepOpen();
+        }
+        vouchFor(runs, 0, latest);
     }
 
     /** An index that is made again has other runs and no witness, so it is filled like any old one. */

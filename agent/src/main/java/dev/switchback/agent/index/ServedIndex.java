@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -168,10 +169,27 @@ final class ServedIndex {
     }
 
     void create(IndexLayout layout) {
-        store.create(
-                layout,
-                () -> IntStream.range(0, slicing.shards())
-                        .allMatch(shard -> feed(shard).predates(layout.id())));
+        try {
+            store.create(
+                    layout,
+                    () -> IntStream.range(0, slicing.shards())
+                            .allMatch(shard -> feed(shard).predates(layout.id())));
+        } catch (StoreException e) {
+            // The watch would do this, but a first shard that has gone back to before the layout keeps none.
+            BooleanSupplier witnessed =
+                    () -> IntStream.range(1, slicing.shards()).anyMatch(shard -> hasWitnessed(shard, layout));
+            if (!witnessed.getAsBoolean() || !store.replaceIfLost(layout, witnessed)) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean hasWitnessed(int shard, IndexLayout layout) {
+        return feed(shard)
+                .checkpoints(layout.id())
+                .place()
+                .filter(place -> place.keptWitness() > 0)
+                .isPresent();
     }
 
     /** A release ends the outbox, so the layout that stays first gets what is queued, unless it is down. */

@@ -197,6 +197,28 @@ public class IndexOutageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10})
+    void anEmptyIndexIsTrustedOnlyIfNoShardHasKeptAWitness(long keptWitness) throws InterruptedException {
+        CompletableFuture<Void> trusted = new CompletableFuture<>();
+        SearchStore.Runs runs = new SearchStore.Runs(Map.of());
+        Checkpoints shard = fake(
+                Checkpoints.class,
+                Map.of(
+                        "place", _ -> Optional.of(new Checkpoints.Place(0, 0, keptWitness)),
+                        "replaceTrust", _ -> trusted.complete(null),
+                        "voidVerdict", _ -> true,
+                        "copied", _ -> false));
+        SearchStore store = fake(
+                SearchStore.class, Map.of("judge", _ -> SearchStore.Disk.OLD, "witness", _ -> 11L, "runs", _ -> runs));
+        IndexLayout layout = SearchesTest.layout("new", NEW.id().value());
+        try (IndexWatch watch =
+                new IndexWatch(index(fake(Feed.class, Map.of("checkpoints", _ -> shard)), store, layout), layout)) {
+            watch.trustAnew(runs);
+        }
+        assertThat(trusted.isDone()).isEqualTo(keptWitness == 0);
+    }
+
     /** Those of a new agent, whose layouts stand so in one round after another. A call that repeats the last is left out. */
     private static List<String> callsAboutAliases(Feed.Fence fence, Standing... rounds) throws InterruptedException {
         List<String> calls = new CopyOnWriteArrayList<>();
