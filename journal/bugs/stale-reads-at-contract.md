@@ -1,5 +1,5 @@
 # A move's old tables answered privileged roles with stale rows
-Status: fixed, but for a superuser's `COPY table TO`. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
+Status: fixed, but for a superuser's `COPY table TO` in a reshard. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
 
 ## Cause
 [The earlier fix](old-store-stale-at-contract.md) revoked `SELECT`, which binds neither a superuser nor `pg_read_all_data`, and the owner only late. The drop came last, and a backup could hold it up for hours.
@@ -35,12 +35,22 @@ That can prolong the link's outage, which we prefer to a wrong answer. `pg_dump`
 Reasoned and not built: ending those sessions, which needs a right that we may lack, and would be a surprise; and opening the link with its mirror again for the wait, which needs
 a further epoch from the controllers and a change of the model. Test: `LongTransactionTest.aReadmitDuringContractLetsNoEarlierReaderReadStaleRows`.
 
+## A superuser's `COPY`
+Row security binds no superuser, so only another name for the table stops one.
+[A first trial](stale-reads-at-contract.patch) moved the tables into our schema under the shutter's lock. Contract then never ended, with `table "boxes" does not exist`, since records still land after that.
+
+The rename now comes later, while the new store's writers are held and nothing is left to land. If a backup has the tables by then, contract lets the writers go and tries again, with both stores still written.
+A view takes each name, so a query gets the shutter's message as before, `switchback.stale_reads` still works, and `COPY` fails for everyone. The drop, a readmit and a refit first give the names back.
+So a backup that begins in the second before the controllers commit the contract can hold up a readmit that comes in that same second.
+
+Reasoned and not built: a column whose output fails, which `COPY t (id)` would pass; and keeping the exclusive lock until the drop, which ends with its agent.
+
 ## Left
-A superuser and a role with `BYPASSRLS` can dump the last rows until the drop (`contract-superuser-copies-stale-rows`). Only another name for the table would stop them.
-[A trial](stale-reads-at-contract.patch) moved the tables into our schema under the shutter's lock. `COPY` then failed, but contract never ended, with `table "boxes" does not exist`.
-That step could be taught the new names. What cannot be mended so is that the lock comes with a server's first link, while its other links still write the tables by name.
-A rename after the last link needs the lock again, which the backup of this check holds. So a real fix has all of a server's links close in one transaction, with the rename. That changes the protocol, and is not built.
-So can the owner of a table with a restrictive policy, which would hide rows from us if it were forced.
+An old server with several links, as in a reshard, keeps its names (`contract-superuser-copies-stale-rows`). Its other links still write the tables by name when the first has gone on alone, and a rename with
+the last comes too late. They would all have to be held, drained and closed in one step, though each has its own agent and epoch. That changes the protocol, and is not built.
+The names also stay if the plan keeps the old database, if a backup holds the tables during a readmit, or if our role may not create and drop a view beside them.
+There a superuser, a role with `BYPASSRLS` and the owner of a table with a restrictive policy can still dump the last rows.
+
 The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release. It passes on 15 and 18.
 
 ## Test

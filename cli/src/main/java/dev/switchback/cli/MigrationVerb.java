@@ -75,6 +75,7 @@ abstract class MigrationVerb extends ChangingVerb {
                         "misfits",
                         "displaced_writes",
                         "keyless_rows",
+                        "view_not_refreshed",
                         "suspended",
                         "verdict_void",
                         "schema_changed",

@@ -93,6 +93,9 @@ final class LinkSteps {
                 ends.drain(next);
             }
             held.fences().takeOverRules(locks);
+            if (served) {
+                old.side().withdrawTables(attempt);
+            }
             // Once the old store has passed the epoch, it vouches for no read and serves no list.
             requireAt(old.fences().close(everySlice(), attempt), everySlice());
             old.side().shutOutReaders();
@@ -163,6 +166,7 @@ final class LinkSteps {
         boolean compared = false;
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
+            old.side().restoreTables(locks);
             if (!contracting) {
                 new Arbiter(ends, epoch).requireOneAmendment();
             }
@@ -240,7 +244,8 @@ final class LinkSteps {
                 Thread.startVirtualThread(this::closeAndDrainNew).join(LAST_DRAIN);
             }
             if (orders.boot() != null) {
-                held.fences().detach(orders.epoch(), ShardFacts.oldBootOf(orders.boot()), attempt.insisting());
+                String boot = ShardFacts.oldBootOf(orders.boot());
+                new ViewRefreshes(ends).recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
             }
         }
     }
@@ -250,6 +255,7 @@ final class LinkSteps {
             if (next.fences().read().filter(Standing::valid).isPresent()) {
                 next.fences().close(everySlice(), attempt);
                 ends.drain(next);
+                new ViewRefreshes(ends).passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {
             LoggerFactory.getLogger(LinkSteps.class)

@@ -183,7 +183,7 @@ public final class LinkWork implements ShardOrLink {
                 ends.routes(ofOld, ofNew),
                 ends.old().layout(),
                 null,
-                new MoveFacts(only.alone() && (!detached || sequencesGathered), false, List.of()));
+                new MoveFacts(only.alone() && (!detached || (sequencesGathered && refreshes.areRecomputed())), false, List.of()));
         return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
     }
 
@@ -320,6 +320,7 @@ public final class LinkWork implements ShardOrLink {
             ends.resolver().keepRunning();
         }
         if (detached) {
+            refreshes.recomputeIfDue();
             if (!sequencesGathered) {
                 gatherSequences(orders);
             }
@@ -407,7 +408,7 @@ public final class LinkWork implements ShardOrLink {
     public Optional<Blocker> trouble() {
         if (detached) {
             // A last drain may never end, and nobody waits for it.
-            return Optional.empty();
+            return refreshes.failureToRecompute();
         }
         Optional<Blocker> ofNew = vitals.loss().map(this::mirrorUnavailable);
         return ends.commit()

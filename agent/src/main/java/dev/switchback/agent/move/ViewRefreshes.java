@@ -6,6 +6,10 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.MaterializedViews.Doubtful;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,8 @@ final class ViewRefreshes {
     private final Ends ends;
     private @Nullable Thread running;
     private volatile long dueNanos = System.nanoTime();
+    private volatile boolean recomputed;
+    private volatile @Nullable Blocker failure;
 
     ViewRefreshes(Ends ends) {
         this.ends = ends;
@@ -27,19 +33,58 @@ final class ViewRefreshes {
 
     /** Returns at once, since a refresh may take hours. */
     void repeatIfDue() {
-        if ((running == null || !running.isAlive())
-                && System.nanoTime() - dueNanos >= 0
-                && ends.old().side().materializedViews().isPresent()) {
-            running = Thread.startVirtualThread(this::repeatAndRest);
+        ifDue(() -> repeatIn(ends.both()));
+    }
+
+    /** The same after a detach, for what its own agent did not finish. */
+    void recomputeIfDue() {
+        if (!recomputed) {
+            ends.old().side().materializedViews().ifPresent(views -> ifDue(() -> {
+                boolean all = views.holdDoubtful().recompute();
+                failure = all ? null : views.fault().orElse(null);
+                recomputed = all;
+            }));
         }
     }
 
-    private void repeatAndRest() {
+    boolean areRecomputed() {
+        return recomputed || ends.old().side().materializedViews().isEmpty();
+    }
+
+    Optional<Blocker> failureToRecompute() {
+        return Optional.ofNullable(failure);
+    }
+
+    /** Spares the old store the views that the new one, which is closed, has not refreshed. */
+    void passOnLastAges(Epoch detach) {
+        ends.next().side().materializedViews().ifPresent(
+                inNew -> ends.old().side().materializedViews().orElseThrow().learnLastAges(inNew.ages(), detach));
+    }
+
+    /** The old store opens at once. Only the readers of a view that may be behind wait for its refresh. */
+    void recomputeAfter(Runnable detach) {
+        Optional<Doubtful> held = ends.old().side().materializedViews().map(MaterializedViews::holdDoubtful);
+        try {
+            detach.run();
+        } finally {
+            held.ifPresent(views -> Thread.startVirtualThread(() -> runAndRest(views::recompute)));
+        }
+    }
+
+    private void ifDue(Runnable work) {
+        if ((running == null || !running.isAlive())
+                && System.nanoTime() - dueNanos >= 0
+                && ends.old().side().materializedViews().isPresent()) {
+            running = Thread.startVirtualThread(() -> runAndRest(work));
+        }
+    }
+
+    private void runAndRest(Runnable work) {
         long began = System.nanoTime();
         try {
-            repeatIn(ends.both());
+            work.run();
         } catch (StoreException e) {
-            LOG.debug("the materialized views were not compared: {}", e.code());
+            LOG.debug("the materialized views were not refreshed: {}", e.code());
         } finally {
             long now = System.nanoTime();
             dueNanos = now + Math.max(BETWEEN.toNanos(), now - began);
@@ -72,14 +117,6 @@ final class ViewRefreshes {
 
     private void catchUp(End end, Age other) {
         ends.settle();
-        try {
-            end.side().materializedViews().orElseThrow().catchUpWith(other);
-        } catch (StoreException e) {
-            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
-                throw e;
-            }
-            // Rows that came since may fail its query. That must not keep both stores closed.
-            LOG.warn("{} cannot refresh the materialized view {}: {}", end.name(), other.name(), e.code());
-        }
+        end.side().materializedViews().orElseThrow().catchUpWith(other);
     }
 }

@@ -12,7 +12,8 @@ import java.util.Objects;
  * @param open plain SQL may write the new tables, and misfits are refused
  * @param verifiedRound the last {@link MigrationOrders#verifyRound} that covered every range, or 0
  * @param faults what stands against that verdict, with the codes {@code misfits}, {@code differences},
- *     {@code displaced_writes}, {@code keyless_rows}, {@code verdict_void}, {@code schema_changed} and {@code hidden_dependency}. Any of them blocks cutover and contract.
+ *     {@code displaced_writes}, {@code keyless_rows}, {@code view_not_refreshed},
+ *     {@code verdict_void}, {@code schema_changed} and {@code hidden_dependency}. Any of them blocks cutover and contract.
  * @param contractBlockers {@code dependents} and {@code old_layout_written}
  * @param cutoverBlockers what stands against a cutover, and nothing else
  * @param endingKeys once it is cut over, the foreign keys that contract will end

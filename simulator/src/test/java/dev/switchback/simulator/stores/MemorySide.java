@@ -176,6 +176,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void outlastReaders(LockAttempt attempt) {}
 
     @Override
+    public void withdrawTables(LockAttempt attempt) {}
+
+    @Override
+    public void restoreTables(LockAttempt attempt) {}
+
+    @Override
     public Basis basis() {
         disk();
         return new Basis(fingerprint());

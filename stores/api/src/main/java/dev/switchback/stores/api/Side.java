@@ -69,6 +69,12 @@ public interface Side {
     /** The same, but only once no transaction is reading them. */
     void outlastReaders(LockAttempt attempt);
 
+    /** After that, and once nothing more is to land: takes the tables' names away, which stops even a superuser's dump. */
+    void withdrawTables(LockAttempt attempt);
+
+    /** Gives them back, if they were taken, until {@link #shutOutReaders}. */
+    void restoreTables(LockAttempt attempt);
+
     /** What a verdict rests on in one store. */
     record Basis(String fingerprint) {}
 

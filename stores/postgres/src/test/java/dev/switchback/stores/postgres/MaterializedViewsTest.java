@@ -3,12 +3,15 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.stores.api.MaterializedViews.Age;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** While a whole database moves, a REFRESH in one store is repeated in the other. */
 class MaterializedViewsTest {
@@ -22,11 +25,15 @@ class MaterializedViewsTest {
     @BeforeEach
     void start() throws SQLException {
         rig = MoveRig.ofGroup("""
-                CREATE TABLE team (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); INSERT INTO team DEFAULT VALUES;
+                CREATE TABLE team (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, note text);
+                INSERT INTO team DEFAULT VALUES;
                 CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM team; CREATE UNIQUE INDEX ON total (count);
                 CREATE MATERIALIZED VIEW doubled AS SELECT 2 * count AS count FROM total;
                 CREATE MATERIALIZED VIEW at_first AS SELECT count(*) FROM team;
-                CREATE PROCEDURE recount() LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN %s; END'""".formatted(REFRESH));
+                CREATE MATERIALIZED VIEW summed AS SELECT sum(nullif(note, 'served')::int) FROM team
+                  WHERE pg_advisory_xact_lock_shared(7)::text = '';
+                CREATE PROCEDURE recount() LANGUAGE plpgsql SECURITY DEFINER
+                  AS 'BEGIN %s; REFRESH MATERIALIZED VIEW summed; END'""".formatted(REFRESH));
         next = rig.start().fill().next.getFirst();
         rig.awaitUntil(() -> agesIn(true).equals(agesIn(false)));
     }
@@ -67,6 +74,61 @@ class MaterializedViewsTest {
         rig.restore(before);
 
         assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2 4 1", "false, 2 4 2"})
+    void aDetachLosesNone(boolean asksTheNewStore, String counts) throws SQLException {
+        refreshUnseen("SELECT");
+
+        rig.beginDetach(asksTheNewStore).startAgent().awaitFacts(facts -> facts.move().alone());
+
+        // A new store that answers too late is not waited for.
+        assertThat(rig.old.texts(ALL).getFirst()).isIn(counts, "2 4 2");
+    }
+
+    @Test
+    void aDetachDoesNotWaitForALongOne() throws SQLException {
+        refreshUnseen("SELECT");
+        try (Connection slowing = rig.old.connectApplication()) {
+            Database.execute(slowing, "SELECT pg_advisory_lock(7)");
+
+            rig.beginDetach(false).startAgent().awaitRoutes();
+            rig.old.alter("UPDATE team SET note = 'served'");
+        }
+
+        rig.awaitFacts(facts -> facts.move().alone());
+        assertThat(rig.old.texts("TABLE doubled")).containsExactly("4");
+    }
+
+    @Test
+    void oneThatFailsAfterADetachIsNamedUntilItsRowsAreMended() throws SQLException {
+        refreshUnseen("UPDATE team SET note = 'no number'");
+
+        rig.beginDetach(false).startAgent().awaitRoutes().awaitWaiting("cannot refresh the materialized view public.summed");
+        rig.old.alter("UPDATE team SET note = '5'");
+
+        rig.awaitFacts(facts -> facts.move().alone());
+        assertThat(rig.old.texts("TABLE summed")).containsExactly("10");
+    }
+
+    @Test
+    void oneThatFailsInTheOtherStoreIsAFaultUntilItsRowsAreMended() throws SQLException {
+        Rig.served(rig.wrapped("CALL recount(); UPDATE team SET note = 'no number'"));
+
+        rig.awaitFault("view_not_refreshed");
+        Rig.served(rig.wrapped("UPDATE team SET note = '5'"));
+
+        rig.awaitUntil(() -> rig.faults().isEmpty());
+        assertThat(next.texts("TABLE summed")).containsExactly("5");
+    }
+
+    /** After cutover, and with the agent stopped, so that the old store hears nothing of it. */
+    private void refreshUnseen(String writtenBefore) throws SQLException {
+        rig.cutOver();
+        Rig.served(rig.wrapped("INSERT INTO team DEFAULT VALUES; " + writtenBefore));
+        rig.stopAgent();
+        next.alter(REFRESH);
     }
 
     private void addAndRefresh() throws SQLException {

@@ -216,6 +216,9 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         List<Blocker> all = new ArrayList<>(faults);
         Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
         new DefaultGrants(session, datasetShard.names(), move).fault().ifPresent(all::add);
+        if (move.transplant().takesWholeDatabase()) {
+            new PostgresMaterializedViews(datasetShard, move.isOld()).fault(session).ifPresent(all::add);
+        }
         if (awaitsCutover(seen)) {
             all.addAll(new UnplannedTriggers(session, datasetShard.names(), move).faults());
         }

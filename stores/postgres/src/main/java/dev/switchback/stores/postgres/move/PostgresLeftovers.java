@@ -65,12 +65,17 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
 
     private void remove(Installed installed, LockAttempt attempt) {
         Names names = datasetShard.names();
-        datasetShard.step(installed.tables(), LockMode.EVERYONE, session -> {
+        WithdrawnTables withdrawn = new WithdrawnTables(datasetShard);
+        List<String> renamed = withdrawn.names();
+        datasetShard.step(renamed.isEmpty() ? installed.tables() : renamed, LockMode.EVERYONE, session -> {
             if (Moving.read(session, names).filter(isMeant).isEmpty() || !datasetShard.beginFrom(installed, session)) {
                 return;
             }
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
             if (moving != null) {
+                if (!renamed.isEmpty()) {
+                    session.execute(datasetShard.lockForRemoval(session, renamed, attempt) + withdrawn.restoring());
+                }
                 KeptRows salvage = new KeptRows(names, installed);
                 String clearing = moving.isOld()
                         ? clearOld(session, installed, moving, salvage)

@@ -5,6 +5,10 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.Optional;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.StoreException;
 
 /** Runs move_refreshes.sql. */
 record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) implements MaterializedViews {
@@ -28,21 +32,91 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
             session.begin("").texts(query("lock"), other.name()).forEach(session::execute);
             session.records(query("ages"), Age.class).stream()
                     .filter(own -> own.name().equals(other.name()) && own.isBehind(other))
-                    .forEach(own -> refresh(session, own, other));
+                    .forEach(own -> repeat(session, own, other));
             session.commit("");
         }
     }
 
-    private void refresh(Session session, Age own, Age other) {
+    private void repeat(Session session, Age own, Age other) {
         boolean concurrently = other.filled() && session.isTrue(query("may_refresh_concurrently"), own.name());
-        session.execute(query("as_plain_sql") + "; REFRESH MATERIALIZED VIEW " + (concurrently ? "CONCURRENTLY " : "")
-                + own.name() + (other.filled() ? "" : " WITH NO DATA"));
-        session.texts(
+        if (refresh(session, own.name(), concurrently, other.filled())) {
+            session.texts(
                 query("note"), Math.max(own.ofOld(), other.ofOld()), Math.max(own.ofNew(), other.ofNew()), own.name());
+        }
+    }
+
+    /** Rows that came since may fail its query. That must not keep both stores closed. */
+    private boolean refresh(Session session, String view, boolean concurrently, boolean filled) {
+        session.execute(query("as_plain_sql") + "; SAVEPOINT refreshing");
+        try {
+            session.execute("REFRESH MATERIALIZED VIEW " + (concurrently ? "CONCURRENTLY " : "") + view
+                    + (filled ? "" : " WITH NO DATA"));
+            return true;
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            session.execute("ROLLBACK TO refreshing");
+            session.texts(query("note_failure"), e.getMessage(), view);
+            return false;
+        }
+    }
+
+    @Override
+    public Optional<Blocker> fault() {
+        try (Session session = datasetShard.server().brief()) {
+            return fault(session);
+        }
+    }
+
+    Optional<Blocker> fault(Session session) {
+        return session.texts(query("failures")).stream()
+                .findFirst()
+                .map(failure -> Blocker.of(
+                        "view_not_refreshed",
+                        "the " + (isOld ? "old" : "new") + " store cannot refresh the materialized view " + failure,
+                        "mend the rows that fail its query; an agent keeps trying"));
+    }
+
+    @Override
+    public void learnLastAges(List<Age> ofNew, Epoch detach) {
+        try (Session session = datasetShard.server().brief()) {
+            ofNew.forEach(age -> session.texts(query("vouch"), age.filled(), age.ofOld(), age.ofNew(), age.name(), detach.value()));
+        }
+    }
+
+    @Override
+    public Doubtful holdDoubtful() {
+        Session session = datasetShard.server().background();
+        try {
+            session.begin("").execute(query("begin_holding"));
+        } catch (StoreException e) {
+            session.close();
+            throw e;
+        }
+        return () -> {
+            try (session) {
+                return session.isTrue(query("is_detached")) && recompute(session);
+            }
+        };
+    }
+
+    private boolean recompute(Session session) {
+        boolean all = true;
+        for (String view : session.texts(query("doubtful"))) {
+            // One that follows a failure may have read that view, and so stays in doubt.
+            all &= refresh(session, view, false, true);
+            if (all) {
+                session.texts(query("note_recomputed"), view);
+            }
+        }
+        session.commit("");
+        return all;
     }
 
     private String query(String name) {
         SqlTemplate template = datasetShard.names().template().with("isOld", isOld);
-        return template.with("views", template.render(QUERIES + "views")).render(QUERIES + name);
+        template = template.with("views", template.render(QUERIES + "views"));
+        return template.with("doubtful", template.render(QUERIES + "doubtful")).render(QUERIES + name);
     }
 }

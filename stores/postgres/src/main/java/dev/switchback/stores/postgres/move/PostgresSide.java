@@ -192,6 +192,17 @@ public record PostgresSide(
     public void shutOutReaders() {
         new OldReaders(datasetShard).shutOutIndexes();
         new OldReaders(datasetShard).shutOut(move.layout().id(), null);
+        new WithdrawnTables(datasetShard).withdrawUnlessRead(move);
+    }
+
+    @Override
+    public void withdrawTables(LockAttempt attempt) {
+        new WithdrawnTables(datasetShard).withdraw(move, attempt);
+    }
+
+    @Override
+    public void restoreTables(LockAttempt attempt) {
+        new WithdrawnTables(datasetShard).restore(attempt);
     }
 
     @Override
@@ -246,6 +257,7 @@ public record PostgresSide(
 
     @Override
     public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
+        restoreTables(attempt);
         refitFor(orders).prepare(attempt);
     }
 

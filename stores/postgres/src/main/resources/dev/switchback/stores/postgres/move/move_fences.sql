@@ -159,6 +159,7 @@ BEGIN
   WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
   IF FOUND THEN
     PERFORM ${code}.note_blocks_opened(_link);
+    UPDATE ${move}.refreshes SET unsure = true WHERE ${isOld};
   END IF;
 END $switchback$;
 
@@ -195,6 +196,8 @@ BEGIN
   -- The old store may be behind by then, so it must never be the mirror again.
   IF FOUND AND _occasion = 'CONTRACT' THEN
     PERFORM ${code}.serve_alone(_link, _epochs[1]);
+  ELSIF FOUND AND ${isOld} THEN
+    UPDATE ${move}.refreshes SET unsure = false WHERE unsure;
   END IF;
 END $switchback$;
 

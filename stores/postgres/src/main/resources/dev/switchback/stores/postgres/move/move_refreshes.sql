@@ -32,5 +32,57 @@ SELECT name, relispopulated AS filled, of_old + (${isOld} AND r.writer <> v.writ
 FROM (${views}) v JOIN ${move}.refreshes r USING (name) ORDER BY id
 
 -- name: note
-UPDATE ${move}.refreshes r SET writer = v.writer, of_old = ?, of_new = ?
+UPDATE ${move}.refreshes r SET writer = v.writer, of_old = ?, of_new = ?, failure = NULL
 FROM (${views}) v WHERE v.name = r.name AND r.name = ? RETURNING r.name
+
+-- name: note_failure
+UPDATE ${move}.refreshes SET failure = ? WHERE name = ? RETURNING name
+
+-- name: failures
+SELECT name || ': ' || failure FROM ${move}.refreshes JOIN (${views}) v USING (name) WHERE failure IS NOT NULL
+ORDER BY id
+
+-- name: vouch
+-- A call that comes late must not vouch for a later cutover.
+UPDATE ${move}.refreshes SET unsure = false, missed = ? AND (of_old < ? OR of_new < ?)
+WHERE name = ? AND unsure AND (SELECT max(epoch) FROM ${move}.fences) <= ? RETURNING name
+
+-- name: doubtful
+-- Each comes after those that it reads. One that holds no rows fails its readers, and so misleads nobody.
+WITH RECURSIVE reads(name, id, depth) AS (
+  SELECT name, id, 0 FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE missed OR unsure AND relispopulated
+  UNION
+  SELECT name, refobjid, depth + 1 FROM reads JOIN pg_rewrite w ON ev_class = id
+  JOIN pg_depend ON (classid, objid, refclassid) = (w.tableoid, w.oid, 'pg_class'::regclass) AND refobjid <> id
+  WHERE depth < 100)
+SELECT name FROM reads GROUP BY name ORDER BY max(depth), name
+
+-- name: begin_holding
+-- An agent that falls silent must not keep the readers waiting.
+SET LOCAL idle_in_transaction_session_timeout = '10s';
+DO $switchback$
+DECLARE
+  _statement text;
+  _patience text := current_setting('lock_timeout');
+BEGIN
+  SET LOCAL lock_timeout = '100ms';
+  FOR _statement IN
+    -- LOCK takes no materialized view, and this changes nothing.
+    SELECT format('ALTER MATERIALIZED VIEW %s OWNER TO %s', name, relowner::regrole)
+    FROM (${doubtful}) d JOIN pg_class c ON c.oid = to_regclass(name)
+  LOOP
+    BEGIN
+      EXECUTE _statement;
+    EXCEPTION WHEN OTHERS THEN
+      -- Neither a reader nor an event trigger may hold up a detach.
+      NULL;
+    END;
+  END LOOP;
+  PERFORM set_config('lock_timeout', _patience, true);
+END $switchback$
+
+-- name: is_detached
+SELECT bool_and(alone) FROM ${move}.fences
+
+-- name: note_recomputed
+UPDATE ${move}.refreshes SET unsure = false, missed = false, failure = NULL WHERE name = ? RETURNING name
