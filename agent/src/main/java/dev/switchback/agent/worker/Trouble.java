@@ -54,6 +54,11 @@ public final class Trouble {
             succeed();
         } catch (StoreException | ProblemException e) {
             Thread.sleep(PAUSE_AFTER_FAILURE.multipliedBy(Math.min(fail(e), 10)));
+        } catch (RuntimeException bug) {
+            // Its message may quote a record.
+            fail(new IllegalStateException(
+                    "the agent has failed with " + bug.getClass().getSimpleName() + "; its log has more"));
+            throw bug;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.agent.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.StoreException;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,21 @@ class TroubleTest {
         assertThat(failWith(StoreException.Kind.FAILED)).isNotEqualTo("step_failed");
         failWith(StoreException.Kind.FAILED);
         assertThat(failWith(StoreException.Kind.FAILED)).isEqualTo("step_failed");
+    }
+
+    @Test
+    void anErrorOfTheAgentsOwnIsToldOnceItRepeats() {
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(trouble.under("orders")).isEmpty();
+            assertThatThrownBy(() -> trouble.watch("orders", () -> {
+                        throw new NumberFormatException("a salary");
+                    }))
+                    .isInstanceOf(NumberFormatException.class);
+        }
+
+        assertThat(trouble.under("orders").orElseThrow().message())
+                .contains("NumberFormatException")
+                .doesNotContain("salary");
     }
 
     private String failWith(StoreException.Kind kind) throws InterruptedException {
