@@ -11,6 +11,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -135,8 +136,16 @@ final class LinkSteps {
                 // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
                 next.side().requireBasis(old.side().basis());
             }
+            passSequences(from, Collections.max(epochs));
             open(held.fences(), epochs, Fences.Occasion.HANDOFF);
         }
+    }
+
+    private void passSequences(End from, Epoch handoff) {
+        from.side()
+                .sequenceLoans()
+                .ifPresent(giver ->
+                        ends.other(from).side().sequenceLoans().orElseThrow().takeUp(handoff, giver.giveUp(handoff)));
     }
 
     private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
@@ -231,6 +240,7 @@ final class LinkSteps {
                         ? epochs.get(bucket)
                         : Epoch.NONE);
         if (!isEmpty(declined)) {
+            passSequences(next, Collections.max(declined));
             old.fences().open(declined, occasion, attempt);
         }
     }
@@ -245,7 +255,8 @@ final class LinkSteps {
             }
             if (orders.boot() != null) {
                 String boot = ShardFacts.oldBootOf(orders.boot());
-                new ViewRefreshes(ends).recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
+                new ViewRefreshes(ends)
+                        .recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
             }
         }
     }
@@ -255,6 +266,7 @@ final class LinkSteps {
             if (next.fences().read().filter(Standing::valid).isPresent()) {
                 next.fences().close(everySlice(), attempt);
                 ends.drain(next);
+                passSequences(next, orders.epoch());
                 new ViewRefreshes(ends).passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {

@@ -183,7 +183,10 @@ public final class LinkWork implements ShardOrLink {
                 ends.routes(ofOld, ofNew),
                 ends.old().layout(),
                 null,
-                new MoveFacts(only.alone() && (!detached || (sequencesGathered && refreshes.areRecomputed())), false, List.of()));
+                new MoveFacts(
+                        only.alone() && (!detached || (sequencesGathered && refreshes.areRecomputed())),
+                        false,
+                        List.of()));
         return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
     }
 

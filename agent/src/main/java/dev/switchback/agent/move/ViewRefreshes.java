@@ -1,15 +1,15 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.MaterializedViews.Age;
+import dev.switchback.stores.api.MaterializedViews.Doubtful;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
-import dev.switchback.stores.api.MaterializedViews.Doubtful;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +39,14 @@ final class ViewRefreshes {
     /** The same after a detach, for what its own agent did not finish. */
     void recomputeIfDue() {
         if (!recomputed) {
-            ends.old().side().materializedViews().ifPresent(views -> ifDue(() -> {
-                boolean all = views.holdDoubtful().recompute();
-                failure = all ? null : views.fault().orElse(null);
-                recomputed = all;
-            }));
+            ends.old()
+                    .side()
+                    .materializedViews()
+                    .ifPresent(views -> ifDue(() -> {
+                        boolean all = views.holdDoubtful().recompute();
+                        failure = all ? null : views.fault().orElse(null);
+                        recomputed = all;
+                    }));
         }
     }
 
@@ -57,8 +60,11 @@ final class ViewRefreshes {
 
     /** Spares the old store the views that the new one, which is closed, has not refreshed. */
     void passOnLastAges(Epoch detach) {
-        ends.next().side().materializedViews().ifPresent(
-                inNew -> ends.old().side().materializedViews().orElseThrow().learnLastAges(inNew.ages(), detach));
+        ends.next()
+                .side()
+                .materializedViews()
+                .ifPresent(inNew ->
+                        ends.old().side().materializedViews().orElseThrow().learnLastAges(inNew.ages(), detach));
     }
 
     /** The old store opens at once. Only the readers of a view that may be behind wait for its refresh. */

@@ -32,6 +32,9 @@ public interface Side {
     /** Present only if they move too, as with a whole database. */
     Optional<MaterializedViews> materializedViews();
 
+    /** Present only if all that draws from the sequences changes hands at once, as with a whole database. */
+    Optional<SequenceLoans> sequenceLoans();
+
     /** Of the old store. */
     Decisions decisions();
 

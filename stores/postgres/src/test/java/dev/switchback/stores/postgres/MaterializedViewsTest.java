@@ -81,7 +81,9 @@ class MaterializedViewsTest {
     void aDetachLosesNone(boolean asksTheNewStore, String counts) throws SQLException {
         refreshUnseen("SELECT");
 
-        rig.beginDetach(asksTheNewStore).startAgent().awaitFacts(facts -> facts.move().alone());
+        rig.beginDetach(asksTheNewStore)
+                .startAgent()
+                .awaitFacts(facts -> facts.move().alone());
 
         // A new store that answers too late is not waited for.
         assertThat(rig.old.texts(ALL).getFirst()).isIn(counts, "2 4 2");
@@ -105,7 +107,10 @@ class MaterializedViewsTest {
     void oneThatFailsAfterADetachIsNamedUntilItsRowsAreMended() throws SQLException {
         refreshUnseen("UPDATE team SET note = 'no number'");
 
-        rig.beginDetach(false).startAgent().awaitRoutes().awaitWaiting("cannot refresh the materialized view public.summed");
+        rig.beginDetach(false)
+                .startAgent()
+                .awaitRoutes()
+                .awaitWaiting("cannot refresh the materialized view public.summed");
         rig.old.alter("UPDATE team SET note = '5'");
 
         rig.awaitFacts(facts -> facts.move().alone());

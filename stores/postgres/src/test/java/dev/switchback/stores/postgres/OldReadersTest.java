@@ -24,19 +24,25 @@ class OldReadersTest {
     @Test
     void failsForASuperuser() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, Json.MAPPER.readTree(TABLES))) {
-            rig.start().fill().cutOver().beginContract().awaitFacts(facts -> facts.move().alone());
+            rig.start()
+                    .fill()
+                    .cutOver()
+                    .beginContract()
+                    .awaitFacts(facts -> facts.move().alone());
 
             assertNoDump(rig);
 
             rig.contract();
-            assertThat(rig.old.texts("SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace")).isEmpty();
+            assertThat(rig.old.texts("SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace"))
+                    .isEmpty();
         }
     }
 
     @Test
     void failsAgainOnceARestoredNewStoreHasBeenFilledFromThem() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, Json.MAPPER.readTree(TABLES))) {
-            Database.Backup earlier = rig.backUp(rig.start().fill().cutOver().next.getFirst());
+            Database.Backup earlier =
+                    rig.backUp(rig.start().fill().cutOver().next.getFirst());
             Rig.served(rig.wrapped("INSERT INTO boxes VALUES (9)"));
             rig.beginContract().awaitFacts(facts -> facts.move().alone());
 
@@ -52,15 +58,15 @@ class OldReadersTest {
             assertThatThrownBy(() -> rig.old.alterAsSuperuser("COPY " + table + " TO '/dev/null'"))
                     .hasMessageContaining("cannot copy from view");
         }
-        assertThatThrownBy(() -> rig.old.alterAsSuperuser("TABLE boxes")).hasMessageContaining("moved to another store");
+        assertThatThrownBy(() -> rig.old.alterAsSuperuser("TABLE boxes"))
+                .hasMessageContaining("moved to another store");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {"", "ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON boxes USING (id = 1)"})
     void failsForTheOwnerAndForARoleThatReadsAllData(String security) throws SQLException {
-        try (MoveRig rig =
-                new MoveRig(SCHEMA + security, Json.MAPPER.readTree(TABLES))) {
+        try (MoveRig rig = new MoveRig(SCHEMA + security, Json.MAPPER.readTree(TABLES))) {
             rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
                     .fill()
                     .cutOver()

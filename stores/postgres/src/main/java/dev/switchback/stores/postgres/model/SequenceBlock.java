@@ -140,6 +140,15 @@ public record SequenceBlock(
         return setMax(name, "= " + (start - 1), options.max());
     }
 
+    public static final String LENT =
+            "Ids go on with no gap at cutover and rollback. A sequence jumps only if it has little room"
+                    + " left, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
+
+    public String noteIfLent() {
+        return "If the values of " + name + " jump, it is to about " + start
+                + " in the new store, or halfway there in the old.";
+    }
+
     public String note() {
         return "In the new store, the values of " + name + " jump to " + start
                 + (shards == 1 ? "" : ", and its " + shards + " shards take turns")

@@ -29,6 +29,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             "move_2_reaches",
             "move_2_added",
             "move_2_deposits",
+            "move_2_loans",
             "move_2_refreshes");
 
     public static StoredSchema ofShard(Names names) {

@@ -104,6 +104,9 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         }
         requireThisMove(moving.get());
         session.execute(template.render("move/move_ranges#update_writers"));
+        if (!move.isOld() && move.transplant().takesWholeDatabase()) {
+            session.execute(template.fill("SELECT ${code}.end_outgrown_loans()"));
+        }
         Seen seen = session.records(query(template, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                 .getFirst();
         // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.
@@ -217,7 +220,9 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
         new DefaultGrants(session, datasetShard.names(), move).fault().ifPresent(all::add);
         if (move.transplant().takesWholeDatabase()) {
-            new PostgresMaterializedViews(datasetShard, move.isOld()).fault(session).ifPresent(all::add);
+            new PostgresMaterializedViews(datasetShard, move.isOld())
+                    .fault(session)
+                    .ifPresent(all::add);
         }
         if (awaitsCutover(seen)) {
             all.addAll(new UnplannedTriggers(session, datasetShard.names(), move).faults());

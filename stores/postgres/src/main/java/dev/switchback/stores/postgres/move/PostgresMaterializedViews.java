@@ -1,14 +1,14 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.MaterializedViews;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
-import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
-import dev.switchback.stores.api.StoreException;
 
 /** Runs move_refreshes.sql. */
 record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) implements MaterializedViews {
@@ -41,7 +41,10 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
         boolean concurrently = other.filled() && session.isTrue(query("may_refresh_concurrently"), own.name());
         if (refresh(session, own.name(), concurrently, other.filled())) {
             session.texts(
-                query("note"), Math.max(own.ofOld(), other.ofOld()), Math.max(own.ofNew(), other.ofNew()), own.name());
+                    query("note"),
+                    Math.max(own.ofOld(), other.ofOld()),
+                    Math.max(own.ofNew(), other.ofNew()),
+                    own.name());
         }
     }
 
@@ -81,7 +84,8 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
     @Override
     public void learnLastAges(List<Age> ofNew, Epoch detach) {
         try (Session session = datasetShard.server().brief()) {
-            ofNew.forEach(age -> session.texts(query("vouch"), age.filled(), age.ofOld(), age.ofNew(), age.name(), detach.value()));
+            ofNew.forEach(age ->
+                    session.texts(query("vouch"), age.filled(), age.ofOld(), age.ofNew(), age.name(), detach.value()));
         }
     }
 

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
+import dev.switchback.stores.api.SequenceLoans;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
@@ -113,6 +114,13 @@ public record PostgresSide(
     @Override
     public Journal journal() {
         return new PostgresJournal(new LinkCalls(datasetShard, link));
+    }
+
+    @Override
+    public Optional<SequenceLoans> sequenceLoans() {
+        return WholeDatabase.isHeldBy(move.layout())
+                ? Optional.of(new PostgresSequenceLoans(datasetShard, move.isOld()))
+                : Optional.empty();
     }
 
     @Override

@@ -21,12 +21,16 @@ record WithdrawnTables(DatasetShard datasetShard) {
             return;
         }
         String isDue = template().with("layout", move.layout().id()).render(QUERIES + "is_due");
-        String renaming = DeferredDrops.ifAllowed(template().with("isDue", isDue).render(QUERIES + "withdraw"));
-        datasetShard.installed().ifPresent(installed -> datasetShard.step(installed.tables(), LockMode.EVERYONE, session -> {
-            if (session.hasSchema(datasetShard.names().move()) && session.isTrue(isDue)) {
-                session.begin("").commit(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt) + renaming);
-            }
-        }));
+        String renaming =
+                DeferredDrops.ifAllowed(template().with("isDue", isDue).render(QUERIES + "withdraw"));
+        datasetShard
+                .installed()
+                .ifPresent(installed -> datasetShard.step(installed.tables(), LockMode.EVERYONE, session -> {
+                    if (session.hasSchema(datasetShard.names().move()) && session.isTrue(isDue)) {
+                        session.begin("")
+                                .commit(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt) + renaming);
+                    }
+                }));
     }
 
     /** For a link that is not being served, and must not stay so for a backup. */
@@ -56,8 +60,12 @@ record WithdrawnTables(DatasetShard datasetShard) {
     void restore(LockAttempt attempt) {
         List<String> tables = names();
         if (!tables.isEmpty()) {
-            datasetShard.step(tables, LockMode.EVERYONE, session ->
-                    session.begin("").commit(datasetShard.lockExisting(session, tables, LockMode.EVERYONE, attempt) + restoring()));
+            datasetShard.step(
+                    tables,
+                    LockMode.EVERYONE,
+                    session -> session.begin("")
+                            .commit(datasetShard.lockExisting(session, tables, LockMode.EVERYONE, attempt)
+                                    + restoring()));
         }
     }
 
@@ -68,7 +76,8 @@ record WithdrawnTables(DatasetShard datasetShard) {
 
     private SqlTemplate template() {
         SqlTemplate template = datasetShard.names().template();
-        template = template.with("tables", template.render("move/move_readers#tables")).with("mark", template.render(QUERIES + "mark"));
+        template = template.with("tables", template.render("move/move_readers#tables"))
+                .with("mark", template.render(QUERIES + "mark"));
         return template.with("standIns", template.render(QUERIES + "stand_ins"));
     }
 }

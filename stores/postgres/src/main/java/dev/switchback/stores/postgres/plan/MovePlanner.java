@@ -153,7 +153,12 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 "give every new shard the same objects and roles");
         NewShardRehearsal.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
-        groundwork.blocks().forEach(block -> remarks.note(block.note()));
+        boolean lends =
+                WholeDatabase.isHeldBy(request.layout()) && !groundwork.blocks().isEmpty();
+        if (lends) {
+            remarks.note(SequenceBlock.LENT);
+        }
+        groundwork.blocks().forEach(block -> remarks.note(lends ? block.noteIfLent() : block.note()));
         if (request.layout().holdsAGroup()) {
             remarks.note(MoveCode.LIMITS);
         }

@@ -49,6 +49,10 @@ BEGIN
   PERFORM ${code}.note_sequences(_link, ${code}.with_unreported(peer_sequences)) FROM ${move}.links WHERE link = _link;
 END $switchback$;
 
+-- A loan from before a restart may have been given back since.
+CREATE VIEW ${code}.borrowed AS
+SELECT * FROM ${move}.loans WHERE returned_at IS NULL AND boot = (SELECT token FROM ${code}.running);
+
 -- For a store that may have been restored or made afresh.
 CREATE FUNCTION ${code}.advance_sequences(_past bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -63,6 +67,7 @@ BEGIN
   FOR _name, _value IN
     SELECT name, target FROM unnest(${sequences}, _past, _targets) s(name, known, target)
     WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
+      AND name NOT IN (SELECT name FROM ${code}.borrowed)
   LOOP
     _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
     -- This changes nothing, but keeps nextval out between our read and our write.

@@ -78,7 +78,10 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + blueprint
                         .template()
                         .with("advance", new SqlTemplate().render("model/skips#advance"))
-                        .render("move/move_sequences#functions");
+                        .render("move/move_sequences#functions")
+                + (WholeDatabase.isHeldBy(blueprint.old().layout())
+                        ? "\n" + blueprint.template().render("move/move_loans#functions")
+                        : "");
     }
 
     public String functions() {
