@@ -46,6 +46,27 @@ agent must run at some time during the second half of the gap. `release` leaves 
 A test of a detach found a second fault: the store that was attached next began at the same 536,870,912 as the lost one, whose draws no
 record had reported. Now a cutover marks the block as used, and each loss of a new store adds room for unreported values.
 
+## A whole database lends its next values
+An application that cuts its numbers short repeats them after a jump, and [no reading of the catalog](bugs/move-cuts-formatted-numbers.md) can see that. Invoice 2 was followed by 536,870,912.
+
+| Option | Outcome |
+|---|---|
+| A round gap, with the low digits set at each handoff | It mends `n % 1000000`, but not `lpad` or `left`. Not built. |
+| Set the receiver's sequence to the giver's, and guess a margin at a detach | Every detach would rest on the guess, and no fence stops `nextval` in the old store. Not built. |
+| The old store steps over half of its gap at cutover, and lends that stretch | Chosen. It is past the stretch before the new store draws, so a detach needs no word from anyone. |
+
+A rollback gives back the rest, if the old store has drawn nothing meanwhile. The blocks stay as they were, and are what every failure falls back on. A new store that has restarted may be on a disk from
+before it gave a loan back, so it turns to its block. So does one that has used half of a loan, which leaves an agent 50 million values in which to notice. A `MAXVALUE` would make that certain, but a write
+to the catalog has all definitions compared again. Once a block has been used nothing is lent again, since after contract the low values would run into it.
+
+Only a whole database does this. In a canary both stores draw, a reshard's shards take turns, and a table that stays would go on drawing above the stretch. The first and last could be told apart
+move by move, which is not built (`move-cut-number-repeats`). The price is three more calls while both stores are closed, and a jump in the old store after a detach, where it used to go on from its own place.
+
+A wrong guess: to keep `nextval` out we ran `ALTER SEQUENCE ... START` and rolled it back, trusting that `setval` is never undone. But that statement gives the sequence a new file, so both were undone.
+`OWNER TO` its own owner takes the lock and writes nothing.
+
+`SequenceLoansTest` has the handoffs and the failures. `spec/loans.pml` finds no repeated value in 985,504 states, and one for each of four broken rules.
+
 ## Checks
 `MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
 plans over an id that was inserted past its sequence.

@@ -57,3 +57,4 @@ A width counts if the sequence has not outgrown it and its block would. Code tha
 Five cases of `MovedBehaviourTest.aFixedWidthIsAskedAboutHoweverTheNumberGetsThere` failed before.
 
 Off the followed ways these are still missed: a width under 4 or one that is computed, other cuts of text such as `left`, and code that cuts two sequences' values of which only one can be followed. So is all that the application formats itself.
+For a whole database the cause is gone unless a store fails, since [its ids go on](../sequences-across-stores.md#a-whole-database-lends-its-next-values).

@@ -104,7 +104,7 @@ class LongTransactionTest {
         rig.amend().cutOver().beginContract().awaitFacts(facts -> facts.move().alone());
 
         assertThatThrownBy(() -> rig.old.write(" COPY boxes (note) TO STDOUT"))
-                .hasMessageContaining("permission denied");
+                .hasMessageContaining("cannot copy from view");
         assertThatThrownBy(() -> rig.old.texts("TABLE boxes")).hasMessageContaining("moved to another store");
         assertThatThrownBy(() -> rig.old.alterAsSuperuser("SELECT count(*) FROM boxes"))
                 .hasMessageContaining("moved to another store");
