@@ -109,9 +109,10 @@ class LongTransactionTest {
         assertThatThrownBy(() -> rig.old.alterAsSuperuser("SELECT count(*) FROM boxes"))
                 .hasMessageContaining("moved to another store");
         rig.old.alterAsSuperuser("ANALYZE");
-        assertThat(rig.old.texts(Names.of(Fixtures.DATASET).template().fill("SELECT ${code}.shape()")))
-                .as("what would stop the drop")
-                .containsExactly("");
+        assertThat(rig.old.texts("""
+                SELECT has_column_privilege('public', stxrelid, 'note', 'SELECT')::text FROM pg_statistic_ext
+                JOIN pg_attribute ON attrelid = stxrelid AND attname = 'note'""")).containsExactly("false");
+        assertThat(rig.contract().old.tables()).as("what the drop has left").isEmpty();
     }
 
     @Test
