@@ -49,3 +49,12 @@ Nor were template databases for the store's fixtures. The rolling upgrade is the
 
 `SearchSourceIT` met [a real bug](bugs/lazy-default-taken-for-a-rewrite.md), which the load only uncovered. `ReshardIT`'s 503s came once more, at a load of 110, as a stall of 10 s during `start`
 just after a shard's functions were replaced. That one has not been traced.
+
+## Fewer at once
+As the suites grew, seven fleets and four lanes failed three whole runs in a row, with six different tests. Two of those had nothing to do with the load:
+a pattern that matched a random name once in 140 runs, and [a bug](bugs/fresh-epoch-taken-for-a-restart.md) that its test usually outran. Searches that failed for mere slowness were a third cause.
+
+To find other tests that pass only by outrunning an agent, we ran every scenario once with pauses of 1 to 2.8 s put at random before commands, statements and requests, for up to a third of each test's time.
+None of the 364 failed for it. That samples each place, and does not try them all.
+
+A run that fails for no reason costs more than the minutes that it saves, so we went to five fleets and three lanes.

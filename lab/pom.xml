@@ -10,7 +10,7 @@
   <artifactId>switchback-lab</artifactId>
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>
   <properties>
-    <fleets.per.core>0.22</fleets.per.core>
+    <fleets.per.core>0.16</fleets.per.core>
   </properties>
   <dependencies>
     <dependency>
