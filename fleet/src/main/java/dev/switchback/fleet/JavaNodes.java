@@ -100,8 +100,9 @@ final class JavaNodes implements Launcher {
                                 "-XX:ParallelGCThreads=4");
                     default -> List.of("-Xms64m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
                 });
+        // No request waits for a controller, and as a migration starts their compilers take a core from those that do.
         if (Boolean.getBoolean(Fleet.SHORT_LIVED)
-                || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
+                || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE * (role == Role.CONTROLLER ? 2 : 1)) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role == Role.AGENT) {
             options.addAll(STEADY_CODE);
