@@ -250,7 +250,6 @@ final class Shards implements AutoCloseable {
     }
 
     synchronized void obey(Orders orders) {
-        indexes.obey(orders);
         Map<String, Held> before = held();
         Map<String, Held> next = new HashMap<>();
         for (DatasetOrders dataset : orders.datasets()) {
@@ -262,6 +261,10 @@ final class Shards implements AutoCloseable {
                             ? new Held(dataset, shape, earlier.opened(), earlier.lookouts())
                             : new Held(dataset, shape, new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
         }
+        next.values()
+                .forEach(dataset ->
+                        openAhead(dataset, before.get(dataset.orders().name())));
+        indexes.obey(orders);
         mayConnect = next.values().stream()
                 .flatMap(held -> Stream.concat(
                         Stream.of(held.shape().store()),
@@ -290,6 +293,22 @@ final class Shards implements AutoCloseable {
                 (dataset, shard) -> open(Objects.requireNonNull(next.get(dataset)), shard)
                         .shared()
                         .latency());
+    }
+
+    /** A process's first link takes over 100 ms to open. Meanwhile requests go on under the earlier orders. */
+    private void openAhead(Held held, @Nullable Held earlier) {
+        if (earlier == null || earlier.shape().equals(held.shape())) {
+            return;
+        }
+        try {
+            for (int shard = 0; shard < held.orders().shards().size(); shard++) {
+                if (isOurs(held.orders(), shard) || earlier.opened().containsKey(shard)) {
+                    open(held, shard);
+                }
+            }
+        } catch (RuntimeException e) {
+            // The orders must hold even so, and the work on them meets this again.
+        }
     }
 
     private void work(Held held) {

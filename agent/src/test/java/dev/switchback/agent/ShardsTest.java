@@ -38,11 +38,14 @@ import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +82,36 @@ class ShardsTest {
         }
     }
 
+    @Test
+    void theEarlierLinkServesWhileThatOfNewOrdersIsOpened() {
+        DatasetOrders later = moving(new Epoch(3));
+        AtomicReference<Runnable> whileOpening = new AtomicReference<>(() -> {});
+        StoreDriver driver = fake(
+                StoreDriver.class,
+                Map.of(
+                        "openSide",
+                        _ -> side(true),
+                        "openNewSide",
+                        values -> {
+                            whileOpening.get().run();
+                            return side(!values[0].equals(later));
+                        },
+                        "mayConnectTo",
+                        _ -> true));
+        try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
+            List<Boolean> reached = new ArrayList<>();
+            Runnable ask = () -> reached.add(shards.reaches(new Trial("people", 0)));
+            shards.obey(new Orders(1, List.of(moving()), List.of()));
+            ask.run();
+
+            whileOpening.set(ask);
+            shards.obey(new Orders(2, List.of(later), List.of()));
+            ask.run();
+
+            assertThat(reached).containsExactly(true, true, false);
+        }
+    }
+
     private static Side side(boolean answers) {
         SideLook nothing = new SideLook(1, "boot", null, "", null, List.of(), 0, 0, 0, Duration.ZERO, false);
         Map<String, Function<Object[], Object>> calls = new HashMap<>(Map.of(
@@ -110,7 +143,10 @@ class ShardsTest {
     }
 
     private static DatasetOrders moving() {
-        Epoch epoch = new Epoch(2);
+        return moving(new Epoch(2));
+    }
+
+    private static DatasetOrders moving(Epoch epoch) {
         Layout old = layout(1, "main");
         MoveOrders move = new MoveOrders(new StoreSpec("other", List.of("postgresql://b/db")), null, false);
         return new DatasetOrders(

@@ -102,7 +102,8 @@ final class JavaNodes implements Launcher {
                 });
         // No request waits for a controller, and as a migration starts their compilers take a core from those that do.
         if (Boolean.getBoolean(Fleet.SHORT_LIVED)
-                || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE * (role == Role.CONTROLLER ? 2 : 1)) {
+                || Runtime.getRuntime().availableProcessors()
+                        < FEWEST_CORES_TO_OPTIMISE * (role == Role.CONTROLLER ? 2 : 1)) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role == Role.AGENT) {
             options.addAll(STEADY_CODE);
