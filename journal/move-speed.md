@@ -161,3 +161,5 @@ guess is that dropping the old tables slows the disk that both servers share, wh
 
 The drop now waits until the survivor has left the move. In three quiet runs after that, the longest wait of the whole job was 230 ms, which
 fits the guess and does not prove it. In the three latest runs contract stalled reads and writes for 169, 353 and 487 ms, so something is left.
+
+The slow writes of `start` are traced in [a-moves-first-seconds](a-moves-first-seconds.md).
