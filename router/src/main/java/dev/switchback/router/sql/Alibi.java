@@ -2,7 +2,6 @@ package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Upstream.Slot;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -45,7 +44,10 @@ final class Alibi {
             return;
         }
         Answer effect = transaction.server.run(
-                "SELECT " + transaction.entry.alibis().mayHaveEffect(), String.join("\n", new LinkedHashSet<>(texts)));
+                "SELECT " + transaction.entry.alibis().mayHaveEffect(),
+                String.join(
+                        "\n",
+                        texts.stream().map(CharSequence::toString).distinct().toList()));
         transaction.server.whenQuiet(() -> then.accept(effect.isFalse()));
     }
 
