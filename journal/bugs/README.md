@@ -220,6 +220,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [DROP COLUMN ... CASCADE during a migration failed the table's writes](drop-column-cascade.md) | fixed |
 |  | [During a move's contract, neither store enforced foreign keys between records or NOT VALID checks](contract-lets-rules-lapse.md) | fixed |
 |  | [ETags stood still when a record changed with no rewrite](versions-stand-still-without-rewrite.md) | fixed |
+|  | [A voter was left without a leader after connections were reset](voter-left-without-a-leader.md) | fixed |
 |  | [Every wrapped commit needed the right to log a message](wrapper-needed-the-right-to-log.md) | fixed |
 |  | [Hiding tombstones undid a team's change of its alias](alias-change-overwritten.md) | partly fixed |
 |  | [In a move's new store, another spelling of a key set off no action](respelled-key-set-off-no-action.md) | fixed |

@@ -32,6 +32,7 @@ public final class Membership {
     private final Peers peers;
     private final Founding founding;
     private final Absences absences = new Absences(System::nanoTime);
+    private final LeftOutVoters leftOut = new LeftOutVoters(System::nanoTime);
     private final Consumer<Census> listener;
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
@@ -154,6 +155,7 @@ public final class Membership {
             seat.take(self.id(), MembersApi.call(peers, guide.get(), MembersApi.ORIGIN, Generation.Origin.class));
         } else if (leader.isPresent()) {
             follow(self, leader.get());
+            stepDownIfAVoterIsLeftOut(census);
             goneVoter(census)
                     .filter(_ -> self.leads())
                     .ifPresent(id ->
@@ -163,6 +165,14 @@ public final class Membership {
                 && (!census.canElect() || ++leaderlessRounds > ROUNDS_FOR_AN_ELECTION)) {
             leaderlessRounds = 0;
             founding.fromEveryDisk(census);
+        }
+    }
+
+    private void stepDownIfAVoterIsLeftOut(Census census) {
+        List<String> overdue = leftOut.overdue(
+                census.all(), census.self().leads() ? seat.raft().silentFollowers() : Set.of());
+        if (!overdue.isEmpty()) {
+            seat.raft().stepDown("hears nothing over Raft from " + String.join(" and ", overdue));
         }
     }
 

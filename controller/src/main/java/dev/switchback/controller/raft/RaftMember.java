@@ -222,13 +222,22 @@ public final class RaftMember implements AutoCloseable {
     void stepDownIfStalled() {
         boolean hangs = (disk.hasHeldUp(COMMIT_WAIT) || diskHangs()) && info.isLeader();
         if (hangs || watch.isStalled()) {
-            LOG.warn(
-                    "{} {}, so it steps down",
-                    server.getId(),
-                    hangs ? "cannot write its log in time" : "lacks a sender, or cannot end a change of voters");
-            await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
-                    client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
+            stepDown(hangs ? "cannot write its log in time" : "lacks a sender, or cannot end a change of voters");
         }
+    }
+
+    void stepDown(String reason) {
+        LOG.warn("{} {}, so it steps down", server.getId(), reason);
+        await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
+    }
+
+    /** None unless it leads. */
+    Set<String> silentFollowers() {
+        return info.getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() > COMMIT_WAIT.toMillis())
+                .map(follower -> follower.getId().getId().toStringUtf8())
+                .collect(Collectors.toSet());
     }
 
     private static RaftClientReply await(Callable<CompletableFuture<RaftClientReply>> submit) {

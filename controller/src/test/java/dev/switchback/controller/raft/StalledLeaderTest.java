@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -50,6 +51,29 @@ class StalledLeaderTest {
     }
 
     @Test
+    void aVoterGetsALeaderAgainThoughTheThreadThatSendsToItWaitsForGood() {
+        try (Trio trio = new Trio(dir)) {
+            AtomicBoolean struck = new AtomicBoolean();
+            AtomicBoolean replaced = new AtomicBoolean();
+            CodeInjectionForTesting.put(SENDING, (leader, _, args) -> {
+                if (args[0] instanceof AppendEntriesRequestProto
+                        && isOf(trio, leader)
+                        && struck.compareAndSet(false, true)) {
+                    while (!Thread.currentThread().isInterrupted()) {
+                        LockSupport.park();
+                    }
+                    replaced.set(true);
+                }
+                return true;
+            });
+
+            eventually(replaced::get, done -> done);
+
+            IntStream.range(0, 3).forEach(trio::awaitReady);
+        }
+    }
+
+    @Test
     void aJoinerThatWasTooSlowToAcknowledgeTheWholeLogIsAdmittedLater() throws IOException {
         Map<String, String> voters = Map.of("a_1", address(), "b_1", address(), "c_1", address());
         Generation three = new Generation(1, UUID.randomUUID(), voters);
@@ -81,13 +105,17 @@ class StalledLeaderTest {
     }
 
     /** The hold point is the whole process's, so it spares other tests' controllers. */
+    private static boolean isOf(Trio trio, Object raftId) {
+        return IntStream.range(0, 3)
+                .anyMatch(member -> Files.exists(trio.data(member).resolve("runs/" + raftId)));
+    }
+
     private static AtomicBoolean failAJoinersSender(Trio trio) {
         AtomicBoolean failed = new AtomicBoolean();
         CodeInjectionForTesting.put(SENDING, (leader, _, args) -> {
             if (args[0] instanceof AppendEntriesRequestProto request
                     && request.getInitializing()
-                    && IntStream.range(0, 3)
-                            .anyMatch(member -> Files.exists(trio.data(member).resolve("runs/" + leader)))
+                    && isOf(trio, leader)
                     && failed.compareAndSet(false, true)) {
                 throw new IllegalStateException("the sender fails");
             }
