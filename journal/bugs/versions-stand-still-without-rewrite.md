@@ -57,3 +57,10 @@ A split now watches its types and fields as a lone layout does, and gets its epo
 
 So in a move the shown epoch can be ahead of the stored one. A write's reply shows it too, and its own parcel carries the stored one: the mirror would have declined each.
 `StaleTagsTest` covers one layout, a split and a move. After an enum's value is renamed in a move, each `If-Match` gets 412 until `amend`.
+
+## Later: that 412 was a wrong answer
+The independent check got 52 of them in two amendments of a split, each for a tag that reads gave both before and after. They lasted 1.6 s with no fault, and 13 s while the controllers had no majority.
+Reading again, as a 412 asks, gave the same tag. Our own checker excused every 412 for an earlier tag from the DDL on, so torture had not seen it.
+
+A write that names the version which the record still shows now gets 503 from the store. The router retries that, so the client gets its 412 once the new version exists, or 503 after 5 s.
+Any other tag gets 412 at once. Letting the write through would bring the lost update back, and an exception would fail the other writes of its group.

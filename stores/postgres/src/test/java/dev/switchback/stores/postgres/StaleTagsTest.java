@@ -38,13 +38,18 @@ class StaleTagsTest {
             Operation get = ifMatch(rig.operation(Kind.GET, KEY, null), before);
             Operation patch = ifMatch(rig.operation(Kind.PATCH, KEY, "{}"), before);
             assertThat(versionIn(rig.read(get))).isEqualTo(Version.UNTOLD);
-            assertThat(rig.group(patch)).allMatch(DataReply.Failed.class::isInstance);
-            assertThat(rig.group(patch, patch)).allMatch(DataReply.Failed.class::isInstance);
+            Operation outdated = new Operation(patch.kind(), KEY, patch.epoch(), patch.body(), List.of("999.1"), null);
+            assertThat(rig.group(patch)).map(StaleTagsTest::refusal).containsExactly(503);
+            assertThat(rig.group(outdated)).map(StaleTagsTest::refusal).containsExactly(412);
+            assertThat(rig.group(patch, outdated)).map(StaleTagsTest::refusal).containsExactly(503, 412);
+            assertThat(refusal(rig.batch(patch, patch))).isEqualTo(503);
             assertThat(rig.get("1").record()).contains("live");
 
             rig.followToOtherFields();
             Version after = versionIn(rig.read(ifMatch(rig.operation(Kind.GET, KEY, null), before)));
             assertThat(after).isGreaterThan(before).isEqualTo(rig.get("1").version());
+            assertThat(refusal(rig.batch(ifMatch(rig.operation(Kind.PATCH, KEY, "{}"), before))))
+                    .isEqualTo(412);
             Rig.served(rig.batch(ifMatch(rig.operation(Kind.PATCH, KEY, "{}"), after)));
         }
     }
@@ -82,6 +87,10 @@ class StaleTagsTest {
 
     private static Operation ifMatch(Operation plain, Version version) {
         return new Operation(plain.kind(), plain.key(), plain.epoch(), plain.body(), List.of(version.toString()), null);
+    }
+
+    private static int refusal(DataReply reply) {
+        return ((DataReply.Failed) reply).problem().status();
     }
 
     private static Version versionIn(DataReply reply) {

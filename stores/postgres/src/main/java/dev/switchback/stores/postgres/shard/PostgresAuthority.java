@@ -307,7 +307,7 @@ final class PostgresAuthority implements Authority {
     private Answers alone(LoneCalls.Answer answer) {
         DataReply reply = switch (answer.outcome()) {
             case "STALE" -> stale();
-            case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(answer.outcome(), "");
+            case "NOT_FOUND", "PRECONDITION_FAILED", "EPOCH_OWED" -> refusal(answer.outcome(), "");
             default ->
                 new DataReply.Served(List.of(new RecordResult(
                         RecordResult.Outcome.valueOf(answer.outcome()), null, answer.version(), answer.record())));
@@ -322,7 +322,7 @@ final class PostgresAuthority implements Authority {
                         .filter(Row::isResult)
                         .map(row -> switch (row.outcome()) {
                             case "STALE" -> Objects.requireNonNull(stale);
-                            case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(row.outcome(), "");
+                            case "NOT_FOUND", "PRECONDITION_FAILED", "EPOCH_OWED" -> refusal(row.outcome(), "");
                             default -> new DataReply.Served(List.of(row.result()));
                         })
                         .toList(),
@@ -365,10 +365,18 @@ final class PostgresAuthority implements Authority {
     }
 
     private static DataReply refusal(String outcome, String which) {
-        return outcome.equals("NOT_FOUND")
-                ? DataReply.failed(404, "not_found", "there is no record with this key" + which)
-                : DataReply.failed(
+        return switch (outcome) {
+            case "NOT_FOUND" -> DataReply.failed(404, "not_found", "there is no record with this key" + which);
+            case "EPOCH_OWED" ->
+                DataReply.failed(
+                        503,
+                        "unavailable",
+                        "If-Match waits for the new versions that follow a schema change, which in a move come with `switchback amend`"
+                                + which);
+            default ->
+                DataReply.failed(
                         412, "precondition_failed", "the record's version does not meet the condition" + which);
+        };
     }
 
     /** Never throws: the other writes of the group have committed, and their replies must say so. */

@@ -79,7 +79,7 @@ ${vetBefore}
 ${lockAndLoadRow}
     IF _given.${firstKeyField} IS NULL THEN
 ${decide}
-      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED', 'EPOCH_OWED') THEN
         RETURN _answer;
       END IF;
 ${respell}

@@ -295,15 +295,18 @@ ${query}
 ) q WHERE ${matches} OFFSET 0)
 
 -- name: tags
--- AND goes on past a null, and tags_stand reads the catalog.
+-- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(${asked}if_match || ${asked}if_none_match, '*') <> '{}') IS TRUE
-                     AND ${code}.tags_stand()
-                THEN concat(${shownEpoch}, '.', coalesce(v.counter, 0)) END]
+                THEN concat(CASE WHEN NOT ${code}.tags_stand() THEN ',' END,
+                            ${shownEpoch}, '.', coalesce(v.counter, 0)) END]
 
 -- name: outcome
 -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
 CASE WHEN NOT ${found}shown AND ${asked}kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (${found}shown AND ${asked}if_match && ${found}tags) AND ${asked}if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN NOT (${found}shown AND ${asked}if_match && ${found}tags) AND ${asked}if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN ${found}shown AND ltrim(${found}tags[2], ',') = ANY (${asked}if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
      WHEN ${found}present AND ${asked}if_none_match && ${found}tags THEN 'PRECONDITION_FAILED'
      WHEN ${asked}kind = 'DELETE' THEN 'DELETED'
      WHEN ${found}shown THEN 'UPDATED'
