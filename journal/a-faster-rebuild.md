@@ -33,6 +33,23 @@ One large document therefore costs a layout this gain, as does being adopted or 
 One run on a quiet machine, with the new throttle and `acknowledge: queued`: verified after 37.1 s, of which the copy took 20.9, at a write p99 of 16.4 ms, and 18.0 in the worst 10 s.
 That is a quarter of the speed of `_reindex` in its earlier run. The default, in which writes wait, has not been timed since, and nor has either change above by itself.
 
+## What a stream costs the writes
+With writes waiting for both layouts, a [throwaway build](a-faster-rebuild-sweep.patch) stepped through fixed numbers of streams every 1.5 s. It is one run, as one of two agents saw it, with
+about 3,000 writes in each cell. The paused rebuild's median and p99 were 11.8 and 35.9 ms, so the target allows a p99 of 45.
+
+| Streams for each agent | Copy: write median and p99, ms | A stream's µs for a document | Verification: median and p99 | A stream's µs |
+|---|---|---|---|---|
+| 1 | 14.5, 43 | 66 | 13.8, 45 | 99 |
+| 2 | 17.5, 46 | 73 | 14.1, 50 | 112 |
+| 4 | 28.7, 117 | 103 | 17.5, 45 | 123 |
+| 8 | 49.6, 126 | 182 | 28.5, 79 | 177 |
+
+So a perfect throttle would copy with two streams and verify with four, and take about 35 s. A third of `_reindex`'s speed is 25 to 35 s. **The target is missed, and a better throttle alone would at best touch it.**
+Overlapping the two phases would add their streams, of which the writes bear no more.
+
+Of verification's time, making and comparing the documents took 39%, the scan 36%, and asking both sides for versions 25%. The scan's 50 µs a document, against 4 to 8 in an untouched index, is the largest
+cost that is not understood. The agent's collector also paused for 4.9 s in all, the first index's build included.
+
 ## Not built
 - **Replicas after the copy.** Until then the loss of one node leaves the new layout red, with no copy to promote, where today the rebuild goes on by itself. Writes that
   are acknowledged meanwhile would also have fewer copies than the plan asks for. A team can have the gain: plan no replicas, and add them before the cutover.

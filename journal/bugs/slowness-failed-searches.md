@@ -35,3 +35,7 @@ The second row is a stall of 10 s in one drain, which is the limit. In the later
 | One longer limit | Every search of a hung cluster would take that long, past the Java client's 15 s. |
 | Search a suspended layout that is well, after a drain | It looks safe, but breaks the promise that a suspended layout answers nothing. Not built. |
 | Suspend later in a rebuild too | Writers wait there, and fail after 4 s. |
+
+## Tests that changed with it
+- The load's searches have 80 s for their reply, and had 30. A router may now rightly hold one for 70 s, which the load would have counted as lost. So a search of 30 to 80 s shows only in the latencies.
+- `SearchRestoreIT`'s old disk waits for checkpoints after its snapshot. A disk that has the last witness is not judged old, so the test needed a checkpoint to fall there by chance.

@@ -108,7 +108,8 @@ class SearchesTest {
         SearchRequest named = new SearchRequest("staff", Map.of(), "", true, "new");
         duringSearch = () -> fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 3, true, OLD.id(), List.of(NEW.id())));
 
-        assertThat(refusalOf(named)).hasMessageContaining("suspended");
+        beforeFenceRead = _ -> pass(Duration.ofMillis(500));
+        assertThatThrownBy(() -> searches.search(named)).hasMessageContaining("suspended");
     }
 
     @Test

@@ -230,7 +230,10 @@ class SearchRaceIT extends SearchScenario {
                     .noneMatch(write -> write.join().status() == 200);
             together = writes.stream().noneMatch(CompletableFuture::isDone);
         }
-        return writes.stream().map(write -> write.join().status()).toList().equals(List.of(200, 200)) && together;
+        List<Integer> statuses =
+                writes.stream().map(write -> write.join().status()).toList();
+        assertThat(statuses).isSubsetOf(200, 503, 504);
+        return together && statuses.equals(List.of(200, 200));
     }
 
     @Test

@@ -36,10 +36,13 @@ class ConnectingTest extends OnAServer {
                 dead = stopped.url();
             }
             assertThat(failure(() -> open(dead).refresh(layout)).kind()).isEqualTo(Kind.UNREACHABLE);
-            SearchStore several = open(dead, failing.url(), server.url() + "/");
-            assertThat(several.write(layout, WriteAliases.FIRST, many(1))).isEmpty();
-            assertThat(several.read(layout, List.of("0"))).hasSize(1);
-            assertThat(asked).hasValueLessThan(2);
+            // A node that is slow to answer its probe is passed over.
+            while (asked.get() == 0) {
+                SearchStore several = open(dead, failing.url(), server.url() + "/");
+                assertThat(several.write(layout, WriteAliases.FIRST, many(1))).isEmpty();
+                assertThat(several.read(layout, List.of("0"))).hasSize(1);
+            }
+            assertThat(asked).hasValue(1);
         }
     }
 
