@@ -70,3 +70,8 @@ A wrong guess: to keep `nextval` out we ran `ALTER SEQUENCE ... START` and rolle
 ## Checks
 `MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
 plans over an id that was inserted past its sequence.
+
+## Open: `RESTART IDENTITY`
+A run of pgbench's TPC-B through a group's cutover, rollback and contract met two faults. From cutover until contract `TRUNCATE ... RESTART IDENTITY` began at 536,870,912, the block's `START`.
+Before cutover a block with that statement failed after 6.5 s, four times in four, and pgbench was told that a commit was unconfirmed. The likely cause, not traced: each parcel reads every
+sequence, and so waits for that block's lock, while the block's next result waits for the parcel.
