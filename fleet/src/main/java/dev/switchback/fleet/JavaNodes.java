@@ -91,13 +91,7 @@ final class JavaNodes implements Launcher {
                 switch (role) {
                     case ROUTER ->
                         List.of("-Xms32m", "-Xmx128m", "-Xmn16m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
-                    case AGENT ->
-                        List.of(
-                                "-Xms512m",
-                                "-Xmx512m",
-                                "-XX:+UseG1GC",
-                                "-XX:MaxGCPauseMillis=5",
-                                "-XX:ParallelGCThreads=4");
+                    case AGENT -> List.of("-Xms512m", "-Xmx512m", "-XX:ParallelGCThreads=4");
                     default -> List.of("-Xms64m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
                 });
         // No request waits for a controller, and as a migration starts their compilers take a core from those that do.
@@ -109,8 +103,19 @@ final class JavaNodes implements Launcher {
             options.addAll(STEADY_CODE);
             options.add("-XX:+UseTransparentHugePages");
         }
+        if (role == Role.AGENT) {
+            options.addAll(agentsCollector());
+        }
         classCache().ifPresent(options::add);
         return options;
+    }
+
+    /** G1 stops an agent for up to 20 ms during a copy. ZGC does not, but needs a spare core, and all of its heap at once. */
+    private static List<String> agentsCollector() {
+        return Boolean.getBoolean(Fleet.SHORT_LIVED)
+                        || Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE
+                ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5")
+                : List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
     }
 
     private static Optional<String> classCache() {
