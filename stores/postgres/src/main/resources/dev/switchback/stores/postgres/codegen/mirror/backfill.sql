@@ -89,6 +89,9 @@ ${claimToCopy}
     WHERE c.won IS NOT DISTINCT FROM true;
   END IF;
 
+  -- On a busy server, chunks wait longer than that for each other to extend the table, and none would ever end.
+  _ignored := set_config('lock_timeout', '200ms', true);
+
   -- A claimed record has no rows yet, so there is nothing to compare. Verification reads it back.
   BEGIN
     _ignored := set_config('switchback.storing', '0', true);

@@ -172,6 +172,10 @@ END $switchback$;
     END IF;
   END LOOP;
 
+-- name: plan_before_attach
+-- Its first call takes ten times as long as a later one, and writers wait for the next.
+SELECT ${code}.fingerprint();
+
 -- name: keep_round
 -- Our own change of the triggers, under the tables' lock, lets no write past, so what has been compared still counts.
 UPDATE ${state}.mirror SET round_fingerprint = 'kept' WHERE round_fingerprint = ${code}.fingerprint();
