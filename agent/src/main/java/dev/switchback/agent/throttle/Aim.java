@@ -5,17 +5,21 @@ package dev.switchback.agent.throttle;
  * the pace follows the bulk of the writes, and {@link SlowWriteBudget} bounds it. Each limit gives way to what happens anyway.
  *
  * @param restingMillis the median write with no work beside it
- * @param squeezed the shard has less than one stream
+ * @param squeezed the shard has less than one stream, or noise makes its writes slow anyway
+ * @param owes a step has lately used up some of the slow writes that a p99 allows
  */
-record Aim(double targetMillis, double restingMillis, boolean squeezed) {
+record Aim(double targetMillis, double restingMillis, boolean squeezed, boolean owes) {
     /** However near the target writes are, the work may slow them by this much. */
     private static final double LEAST_RISE = 1.1;
 
     /** Where they miss the target anyway, or the work would otherwise crawl. */
     private static final double MOST_RISE = 1.25;
 
-    /** On a machine that is nearly full this leaves most of the slow writes that a p99 allows to the steps and to stalls. */
+    /** On a machine that is nearly full, this has the p99 just under the target. */
     private static final double P95_PART_OF_TARGET = 0.65;
+
+    /** At the usual part, a hot record's shard has 0.6% of slow writes between the steps. At this one it has 0.1%. */
+    private static final double P95_PART_WHILE_OWING = 0.55;
 
     /** Where the tail is long, the p95 must be lower: by a tenth if one write in 400 is slow. */
     private static final double WEIGHT_OF_A_SLOW_WRITE = 40;
@@ -38,7 +42,7 @@ record Aim(double targetMillis, double restingMillis, boolean squeezed) {
     }
 
     private double byTarget(Writes writes) {
-        return writes.percentileMillis(95) / (targetMillis * P95_PART_OF_TARGET)
+        return writes.percentileMillis(95) / (targetMillis * (owes ? P95_PART_WHILE_OWING : P95_PART_OF_TARGET))
                 + WEIGHT_OF_A_SLOW_WRITE * writes.over(targetMillis) / writes.count();
     }
 

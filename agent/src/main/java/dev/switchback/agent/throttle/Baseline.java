@@ -8,6 +8,8 @@ final class Baseline {
     /** An error of a twentieth in the median is worth a whole stream, and one rest's is often twice that. */
     private static final int RESTS_KEPT = 9;
 
+    private static final double RISE_BY_CHANCE = 1.2;
+
     private final double medianBeforeMillis;
     private final Deque<Writes> latestFirst = new ArrayDeque<>();
 
@@ -29,6 +31,13 @@ final class Baseline {
 
     double medianBeforeMillis() {
         return medianBeforeMillis;
+    }
+
+    /** Where noise comes and goes, earlier rests say little of the present. The bound keeps a queue from excusing itself. */
+    double medianAmidNoiseMillis() {
+        double usual = medianMillis();
+        double latest = latestFirst.isEmpty() ? 0 : latestFirst.getFirst().percentileMillis(50);
+        return latest > usual * RISE_BY_CHANCE ? Math.min(latest, 2 * usual) : usual;
     }
 
     /** One rest is not believed: it may still have had the work's queue, and by the next the work has slowed down for that. */

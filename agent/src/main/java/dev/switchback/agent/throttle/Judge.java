@@ -12,12 +12,20 @@ final class Judge {
     /** Work follows a step, after which every session plans anew. Those stalls are not the work's. */
     private static final Duration AFTER_A_STEP = Duration.ofMillis(400);
 
+    /** Of the slow writes that a window allows. */
+    private static final double LEAST_DEBT = 0.1;
+
+    private static final int WINDOWS_TO_REPAY = 2;
+
     private final WriteLatency latency;
     private final Governor governor;
     private final Governor.Seat seat = new Governor.Seat();
-    private long beganNanos = System.nanoTime();
+    private final long firstNanos = System.nanoTime();
+    private long beganNanos = firstNanos;
     private final Baseline baseline;
-    private SlowWriteBudget budget = new SlowWriteBudget();
+    private final OnAndOff onAndOff = new OnAndOff();
+    private final Writes before;
+    private SlowWriteBudget budget;
     private final AtomicLong workNanos = new AtomicLong();
     private long observedNanos = beganNanos;
     private long budgetedNanos = beganNanos;
@@ -26,14 +34,17 @@ final class Judge {
     Judge(WriteLatency latency) {
         this.latency = latency;
         governor = latency.governor();
-        baseline = new Baseline(latency.between(beganNanos - SlowWriteBudget.WINDOW.toNanos(), beganNanos));
+        before = latency.between(beganNanos - SlowWriteBudget.WINDOW.toNanos(), beganNanos);
+        baseline = new Baseline(before);
+        budget = new SlowWriteBudget(before);
     }
 
     /** Other work causes other stalls: verification makes no WAL files. */
     synchronized void beginOtherWork() {
-        budget = new SlowWriteBudget();
+        budget = new SlowWriteBudget(before);
         beganNanos = System.nanoTime();
         budgetedNanos = beganNanos;
+        observedNanos = beganNanos;
     }
 
     Governor.Seat seat() {
@@ -57,21 +68,34 @@ final class Judge {
         }
         long now = System.nanoTime();
         if (rest != null && rest.toNanos() - observedNanos > 0) {
-            baseline.add(latency.between(rest.fromNanos(), rest.toNanos()));
+            learnFrom(rest);
             observedNanos = rest.toNanos();
         }
         Writes latest = latency.between(observedNanos, now);
         if (latest.count() > 0) {
             observedNanos = now;
-            steer(new Aim(targetMillis, baseline.medianMillis(), governor.isSqueezed(seat)), latest, replicaLag);
+            boolean noisy = onAndOff.clearsTheWork(targetMillis);
+            Aim aim = noisy
+                    ? new Aim(targetMillis, baseline.medianAmidNoiseMillis(), true, false)
+                    : new Aim(targetMillis, baseline.medianMillis(), governor.isSqueezed(seat), owes(targetMillis));
+            steer(aim, latest, replicaLag);
         }
+    }
+
+    private void learnFrom(Rests.Quiet rest) {
+        Writes resting = latency.between(rest.fromNanos(), rest.toNanos());
+        baseline.add(resting);
+        long lengthNanos = rest.toNanos() - rest.fromNanos();
+        onAndOff.add(latency.between(rest.calledNanos() - lengthNanos, rest.calledNanos()), resting);
     }
 
     private void steer(Aim aim, Writes latest, Duration replicaLag) {
         boolean lags = replicaLag.compareTo(LAG_LIMIT) > 0;
         boolean swamped = aim.isSwamped(baseline.medianBeforeMillis());
         double affordable = affordableStreams(aim.slowMillis());
-        Writes lately = latency.between(observedNanos - LATELY.toNanos(), observedNanos);
+        // With the step's stall among them, the target would seem out of reach.
+        Writes lately =
+                latency.between(observedNanos - Math.min(LATELY.toNanos(), observedNanos - beganNanos), observedNanos);
         double pressure = aim.pressure(latest, lately);
         governor.steer(
                 seat,
@@ -91,6 +115,14 @@ final class Judge {
         }
     }
 
+    /** A stall that is too large to be made up for calls for no slower pace. */
+    private boolean owes(double targetMillis) {
+        double windowsSpent = 100.0 * before.over(targetMillis) / Math.max(1, before.count());
+        return windowsSpent > LEAST_DEBT
+                && windowsSpent < WINDOWS_TO_REPAY
+                && observedNanos - firstNanos < WINDOWS_TO_REPAY * SlowWriteBudget.WINDOW.toNanos();
+    }
+
     private boolean followsAStep() {
         return observedNanos - beganNanos < AFTER_A_STEP.toNanos();
     }
@@ -104,6 +136,6 @@ final class Judge {
             return Pace.STREAMS;
         }
         budget.note(latency.between(from, observedNanos), slowMillis, nanos / 1e9, streams);
-        return budget.mostStreams();
+        return onAndOff.clearsTheWork(slowMillis) ? Pace.STREAMS : budget.mostStreams();
     }
 }

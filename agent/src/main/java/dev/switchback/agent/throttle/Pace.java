@@ -13,7 +13,7 @@ public final class Pace {
     static final int LARGEST_CHUNK = 4_000;
 
     private static final int FIRST_CHUNK = 128;
-    private static final int TINY_CHUNK = 8;
+    static final int TINY_CHUNK = 8;
     private static final int CHUNKS_FOR_A_TINY_ONE = 32;
 
     /** Verification that follows the copy holds up no write, so its chunks can be longer, and cheaper. */

@@ -16,8 +16,12 @@ final class Rests {
     private static final long QUIET_NANOS = Duration.ofMillis(80).toNanos();
     private static final long QUIET_IN_DOUBT_NANOS = Duration.ofMillis(200).toNanos();
 
-    /** The part of a rest in which no chunk ran, and the queue that chunks left had drained. */
-    record Quiet(long fromNanos, long toNanos) {}
+    /**
+     * The part of a rest in which no chunk ran, and the queue that chunks left had drained.
+     *
+     * @param calledNanos until then the work ran at its full pace
+     */
+    record Quiet(long calledNanos, long fromNanos, long toNanos) {}
 
     private boolean draining;
     private boolean inDoubt;
@@ -40,7 +44,8 @@ final class Rests {
         askedMillis = wallMillis;
         if (draining && !chunksRun) {
             draining = false;
-            latest = new Quiet(now + settleNanos, now + settleNanos + (inDoubt ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS));
+            latest = new Quiet(
+                    beganNanos, now + settleNanos, now + settleNanos + (inDoubt ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS));
         }
         return draining || nanosLeft() > 0;
     }

@@ -26,7 +26,10 @@ final class SlowWriteBudget {
 
     private static final int FEWEST_FOR_A_TREND = 10;
 
-    /** The line starts from a rest of this length with no slow write. So the work is blamed until a slower pace has been tried. */
+    /**
+     * The line starts from a rest of this length that is like the time before the work. So the work is blamed for any rise until
+     * a slower pace has been tried.
+     */
     private static final double PRESUMED_SECONDS = 1;
 
     private record Interval(long endedNanos, double seconds, double streams, int writes) {}
@@ -38,7 +41,13 @@ final class SlowWriteBudget {
 
     private final Deque<Interval> intervals = new ArrayDeque<>();
     private final Deque<Noted> stalls = new ArrayDeque<>();
+    private final Writes before;
+    private double slowShareBefore;
     private double streamsLately;
+
+    SlowWriteBudget(Writes before) {
+        this.before = before;
+    }
 
     /** Takes the writes of an interval that has just ended, and how many streams ran in it on average. */
     void note(Writes latest, double slowMillis, double seconds, double streamsNow) {
@@ -56,6 +65,12 @@ final class SlowWriteBudget {
                 stalls.add(new Noted(stall, streams));
             }
         }
+        slowShareBefore = before.stallsOver(slowMillis).stream()
+                .map(Writes.Stall::writes)
+                .sorted(Comparator.reverseOrder())
+                .skip(FREAKS)
+                .mapToDouble(writes -> (double) writes / before.count())
+                .sum();
         intervals.removeIf(interval -> now - interval.endedNanos() > MEMORY.toNanos());
         stalls.removeIf(noted -> now - noted.stall().endedNanos() > MEMORY.toNanos()
                 // The rests have since shown that writes of that length are usual.
@@ -106,7 +121,7 @@ final class SlowWriteBudget {
         if (largest * stalls.size() < FEWEST_FOR_A_TREND || work == 0 || writes == 0) {
             return new Line(0, 0, 0);
         }
-        double slowSeconds = 0;
+        double slowSeconds = PRESUMED_SECONDS * slowShareBefore;
         double products = 0;
         double noise = 0;
         for (Noted noted : stalls) {

@@ -8,19 +8,25 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
     private static final double TARGET_MILLIS = 20;
     private static final double FIXED_MILLIS = 1;
+    private static final double ROUNDING_MILLIS = 1e-9;
 
     private final Pace pace = new Pace(Pace.Work.COPY);
 
     @Test
     void aWriteCanWaitForAChunkOfTheCopy() {
-        assertThat(longestOnceSettled(0.03)).isBetween(TARGET_MILLIS / 4, TARGET_MILLIS * 0.75);
+        assertThat(longestOnceSettled(0.03)).isBetween(TARGET_MILLIS / 4, mostMillis(0.03));
     }
 
     @Test
     void chunksShrinkWhenRecordsBecomeDearer() {
         longestOnceSettled(0.01);
 
-        assertThat(longestOnceSettled(0.2)).isLessThan(TARGET_MILLIS * 0.75);
+        assertThat(longestOnceSettled(0.2)).isLessThanOrEqualTo(mostMillis(0.2));
+    }
+
+    /** Half of the target, beyond what a tiny chunk takes. */
+    private static double mostMillis(double recordMillis) {
+        return FIXED_MILLIS + Pace.TINY_CHUNK * recordMillis + TARGET_MILLIS / 2 + ROUNDING_MILLIS;
     }
 
     private double longestOnceSettled(double recordMillis) {

@@ -40,6 +40,11 @@ final class Conditions {
     /** Those of each shard that the copy does not cause. */
     double foreignStallsPerSecond;
 
+    /** The writes that busy routers hold up, in spells that begin with the copy and alternate with calm ones. */
+    double noisyShare;
+
+    double spellSeconds = 20;
+
     /** Of the first shard's writes, those that take a stall's length at any pace, as behind a hot record. */
     double hotShare;
 

@@ -106,6 +106,18 @@ class ThrottleTest {
         }
     }
 
+    /** With no stall the p99 is 15.6 ms. */
+    @Test
+    void afterAStepsStallItLeavesTheWritesMoreRoom() {
+        List<Result> runs = run(given -> {
+            given.loneStallMillis = 60;
+            given.loneStallAtSeconds = -0.3;
+        });
+
+        assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isLessThan(15));
+        expectSeconds(runs, 20);
+    }
+
     @Test
     void aLongStallBeforeTheCopyIsNoExcuseForIt() {
         expectHeld(run(given -> {
@@ -193,17 +205,28 @@ class ThrottleTest {
     @Test
     void smallNoisyMachinesThatMissTheTargetAnywayKeepAFairPace() {
         List<Result> runs = run(given -> {
-            given.shards = 2;
-            given.machines = 2;
-            given.cores = 3;
-            given.coresOfTheLoad = 0.8;
-            given.records = 703_000;
-            given.writesPerSecond = 390;
+            onSmallMachines(given);
             given.foreignStallsPerSecond = 0.8;
         });
 
-        expectSeconds(runs, 125 * 1.5);
+        expectSeconds(runs, 165);
         assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isBetween(20.0, 35.0));
+    }
+
+    /** With no noise this copy takes 77 to 80 s. In a spell, the noise alone puts the p99 at 100 ms. */
+    @Test
+    void noiseThatComesAndGoesIsNotHeldAgainstTheCopy() {
+        List<Result> runs = run(given -> {
+            onSmallMachines(given);
+            given.shards = 4;
+            given.machines = 4;
+            given.agents = 1;
+            given.records = 300_000;
+            given.noisyShare = 0.15;
+        });
+
+        expectSeconds(runs, 80);
+        assertThat(runs).allSatisfy(run -> assertThat(run.worstWindow()).isLessThan(100 * 1.2));
     }
 
     @Test
@@ -279,6 +302,15 @@ class ThrottleTest {
             given.throttle = new Throttle(20, 2_000);
             given.capLiftedAtSeconds = 10;
         }));
+    }
+
+    private static void onSmallMachines(Conditions given) {
+        given.shards = 2;
+        given.machines = 2;
+        given.cores = 3;
+        given.coresOfTheLoad = 0.8;
+        given.records = 703_000;
+        given.writesPerSecond = 390;
     }
 
     private static List<Result> run(Consumer<Conditions> change) {

@@ -105,6 +105,11 @@ final class Trial {
         }
     }
 
+    private double noiseMillis() {
+        boolean inASpell = given.noisyShare > 0 && now() > 0 && (int) (now() / 1000 / given.spellSeconds) % 2 == 0;
+        return inASpell && random.nextDouble() < given.noisyShare ? given.stallMillis * random.nextExponential() : 0;
+    }
+
     /** A last window of under half the length joins the one before it. */
     private Result result() {
         int lastWindow = Math.max(0, (int) Math.round(now() / WINDOW_MILLIS) - 1);
@@ -188,6 +193,7 @@ final class Trial {
                         to,
                         (hotShare > 0 && random.nextDouble() < hotShare ? given.stallMillis : 0)
                                 + timeOf(given.medianWriteMillis)
+                                + noiseMillis()
                                 + (to < 0 || to / 1000 > given.backlogForSeconds ? 0 : given.backlogMillis));
                 if (to >= 0) {
                     writes.add(write);
