@@ -731,6 +731,8 @@ BEGIN
         AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
       WHEN 'hidden' THEN 'true' IN (was.value, now.value)
       WHEN 'stale' THEN true
+      -- A shard that only asks for a fresh epoch keeps the stem of its token.
+      WHEN 'run' THEN split_part(was.value, '.', 1) <> split_part(now.value, '.', 1)
       WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
       ELSE was.value <> now.value END;
 END $$;

@@ -391,6 +391,7 @@ BEGIN
   FOR _name, _value IN
     SELECT name, target FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past, _targets) s(name, known, target)
     WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
+      AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed)
   LOOP
     _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
     -- This changes nothing, but keeps nextval out between our read and our write.
@@ -989,6 +990,7 @@ BEGIN
   WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
   IF FOUND THEN
     PERFORM "switchbackfn_leave_requests".note_blocks_opened(_link);
+    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = true WHERE false;
   END IF;
 END $$;
 
@@ -1358,17 +1360,20 @@ BEGIN
     _present := FOUND;
   END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+  SELECT _present OR (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL, true, -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
-                     AND "switchbackfn_leave_requests".tags_stand()
-                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+                THEN concat(CASE WHEN NOT "switchbackfn_leave_requests".tags_stand() THEN ',' END,
+                            -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0))
   INTO _present, _shown, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) v ON true;
   _shown := _present AND _shown;
   _answer.outcome := -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
 CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN _shown AND ltrim(_tags[2], ',') = ANY (_if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
      WHEN _present AND _if_none_match && _tags THEN 'PRECONDITION_FAILED'
      WHEN _kind = 'DELETE' THEN 'DELETED'
      WHEN _shown THEN 'UPDATED'
@@ -1657,9 +1662,11 @@ CREATE FUNCTION switchbackfn_leave_requests.ends_a_move(_trigger name, _table oi
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
-    AND concat(current_setting('switchback.updating_1038803020', true))
-        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
+  IF _trigger = 'switchback_moved_stray_delete' THEN
+    PERFORM set_config('switchback.updating_1038803020', replace(current_setting('switchback.updating_1038803020'),
+      format('<%s %s stray>', pg_partition_root(_table)::oid, pg_trigger_depth()), ''), true);
+  END IF;
+  RETURN _trigger IN ('switchback_moved_insert', 'switchback_moved_stray_insert');
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void
@@ -4082,7 +4089,9 @@ BEGIN
   PERFORM FROM "switchback_leave_requests".state WHERE generation = 1 FOR NO KEY UPDATE SKIP LOCKED;
   IF FOUND THEN
     PERFORM "switchbackfn_leave_requests".note_columns();
-    DELETE FROM "switchback_leave_requests".boot WHERE admitted AND EXISTS (SELECT FROM "switchback_leave_requests".overhauls);
+    -- The token's stem stays, which tells a search index that no write can have been lost.
+    UPDATE "switchback_leave_requests".boot SET token = split_part(token, '.', 1) || '.' || gen_random_uuid(), admitted = false
+    WHERE admitted AND EXISTS (SELECT FROM "switchback_leave_requests".overhauls);
   END IF;
 END $$;
 
@@ -4163,6 +4172,8 @@ BEGIN
   -- The old store may be behind by then, so it must never be the mirror again.
   IF FOUND AND _occasion = 'CONTRACT' THEN
     PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
+  ELSIF FOUND AND false THEN
+    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = false WHERE unsure;
   END IF;
 END $$;
 
@@ -8658,6 +8669,10 @@ BEGIN
     SELECT 'operator', NULL::name, m[1]::name FROM regexp_matches(_bare, '[-+*/<>=~!@#%^&|`?]+', 'g') m;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.words_in(_text text) RETURNS text[]
+    LANGUAGE sql IMMUTABLE
+    RETURN array_remove(regexp_split_to_array(lower((_text COLLATE "C")), '[\x01-\x2f:-@[-^`{-\x7f]+'::text), ''::text);
+
 CREATE FUNCTION switchbackfn_leave_requests.write(_kinds text[], _parts text[], _epochs bigint[], _bodies text[], _if_match text[], _if_none_match text[], _atomic boolean, _row_wait_ms integer) RETURNS SETOF switchbackfn_leave_requests.result
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -8746,7 +8761,10 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
           FROM (SELECT k.*, greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) AS counter,
                        CASE WHEN k.stale THEN 'STALE' ELSE -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
 CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (s.shown AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN NOT (s.shown AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN s.shown AND ltrim(s.tags[2], ',') = ANY (k.if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
      WHEN s.present AND k.if_none_match && s.tags THEN 'PRECONDITION_FAILED'
      WHEN k.kind = 'DELETE' THEN 'DELETED'
      WHEN s.shown THEN 'UPDATED'
@@ -8756,10 +8774,10 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
                 LATERAL (SELECT CASE WHEN false THEN "switchbackfn_leave_requests".has_partitioned_root(ROW(k."k1", k."k2"))
                                      ELSE (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL END
                          OFFSET 0) root(present),
-                LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
+                LATERAL (SELECT root.present, root.present AND true AS shown, -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
-                     AND "switchbackfn_leave_requests".tags_stand()
-                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+                THEN concat(CASE WHEN NOT "switchbackfn_leave_requests".tags_stand() THEN ',' END,
+                            -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
@@ -8878,7 +8896,7 @@ FROM "switchbackmv_leave_requests".fences f, "switchback_leave_requests".state W
     END IF;
     IF _given."employee_id" IS NULL THEN
     _answer := "switchbackfn_leave_requests".decide(_answer, k, _kind, _if_match, _if_none_match);
-      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED', 'EPOCH_OWED') THEN
         RETURN _answer;
       END IF;
 
@@ -9356,6 +9374,56 @@ BEGIN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
   PERFORM "switchbackfn_leave_requests".require_current(_gaps);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.may_have_effect(_sql text) RETURNS boolean
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _words text[] := "switchbackfn_leave_requests".words_in(_sql);
+BEGIN
+  IF 'execute' = ANY (_words) THEN
+    _sql := concat_ws(' ', _sql, (SELECT string_agg(statement, ' ') FROM pg_prepared_statement()
+                                  WHERE "switchbackfn_leave_requests".words_in(name) <@ _words));
+    _words := "switchbackfn_leave_requests".words_in(_sql);
+  END IF;
+  RETURN _words && '{notify,do,call,copy}' OR _sql ~* 'u&"' OR EXISTS (
+    WITH RECURSIVE reached(kind, id) AS (
+      SELECT 'relid' COLLATE "C", oid FROM pg_class
+      WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND "switchbackfn_leave_requests".words_in(relname) <@ _words
+      UNION SELECT 'funcid', oid FROM pg_proc
+      WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
+        AND pronamespace::regnamespace::text !~ '^"?switchback' AND "switchbackfn_leave_requests".words_in(proname) <@ _words
+      UNION SELECT 'funcid', oprcode FROM pg_operator WHERE oid >= 16384 AND strpos(_sql, oprname) > 0
+      UNION SELECT 'funcid', castfunc FROM pg_cast WHERE oid >= 16384
+      UNION
+      SELECT named[1], named[2]::oid
+      FROM reached,
+        LATERAL (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = id AND ev_type = '1'
+                 UNION ALL SELECT polqual::text FROM pg_policy WHERE polrelid = id) t(tree),
+        regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
+      WHERE kind = 'relid')
+    SELECT FROM reached
+    WHERE CASE kind WHEN 'relid' THEN (SELECT relkind = 'f' FROM pg_class WHERE oid = id)
+                    ELSE (SELECT provolatile = 'v' FROM pg_proc WHERE oid = id) END);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.met_unsettled_row(_links integer[]) RETURNS boolean
@@ -9983,6 +10051,33 @@ CREATE TABLE switchbackfn_leave_requests.barred_actions (
     why text
 );
 
+CREATE VIEW switchbackfn_leave_requests.running AS
+ SELECT boot.token
+   FROM switchback_leave_requests.boot
+  WHERE ((boot.started_at = pg_postmaster_start_time()) AND switchback_leave_requests.is_at_home(boot.token));
+
+CREATE TABLE switchbackmv_leave_requests.loans (
+    name text NOT NULL,
+    lent_at bigint NOT NULL,
+    place bigint NOT NULL,
+    called boolean NOT NULL,
+    high bigint NOT NULL,
+    returned_at bigint,
+    boot text
+);
+
+CREATE VIEW switchbackfn_leave_requests.borrowed AS
+ SELECT loans.name,
+    loans.lent_at,
+    loans.place,
+    loans.called,
+    loans.high,
+    loans.returned_at,
+    loans.boot
+   FROM switchbackmv_leave_requests.loans
+  WHERE ((loans.returned_at IS NULL) AND (loans.boot = ( SELECT running.token
+           FROM switchbackfn_leave_requests.running)));
+
 CREATE VIEW switchbackfn_leave_requests.bypassed AS
  SELECT m.relation
    FROM switchback_leave_requests.trigger_marks m
@@ -10271,11 +10366,6 @@ CREATE VIEW switchbackfn_leave_requests.respelled AS
      JOIN switchbackfn_leave_requests.spellings() now(relation, name, type, type_name, default_value) USING (relation, name))
   WHERE ((((was.type)::oid IS DISTINCT FROM (now.type)::oid) OR (was.type_name IS DISTINCT FROM now.type_name)) OR (was.default_value IS DISTINCT FROM now.default_value));
 
-CREATE VIEW switchbackfn_leave_requests.running AS
- SELECT boot.token
-   FROM switchback_leave_requests.boot
-  WHERE ((boot.started_at = pg_postmaster_start_time()) AND switchback_leave_requests.is_at_home(boot.token));
-
 CREATE TABLE switchbackfn_leave_requests.steps (
     xid bigint NOT NULL,
     step integer NOT NULL,
@@ -10534,7 +10624,10 @@ CREATE TABLE switchbackmv_leave_requests.refreshes (
     name text NOT NULL,
     writer text NOT NULL,
     of_old bigint NOT NULL,
-    of_new bigint NOT NULL
+    of_new bigint NOT NULL,
+    unsure boolean DEFAULT false NOT NULL,
+    missed boolean DEFAULT false NOT NULL,
+    failure text
 );
 
 CREATE SEQUENCE switchbackmv_leave_requests.slot_0_0
@@ -11117,6 +11210,9 @@ ALTER TABLE ONLY switchbackmv_leave_requests.journal
 
 ALTER TABLE ONLY switchbackmv_leave_requests.links
     ADD CONSTRAINT links_pkey PRIMARY KEY (link);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.loans
+    ADD CONSTRAINT loans_pkey PRIMARY KEY (name);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.marks
     ADD CONSTRAINT marks_pkey PRIMARY KEY (link, readmit);

@@ -534,6 +534,9 @@ BEGIN
     WHERE c.won IS NOT DISTINCT FROM true;
   END IF;
 
+  -- On a busy server, chunks wait longer than that for each other to extend the table, and none would ever end.
+  _ignored := set_config('lock_timeout', '200ms', true);
+
   -- A claimed record has no rows yet, so there is nothing to compare. Verification reads it back.
   BEGIN
     _ignored := set_config('switchback.storing', '0', true);
@@ -590,17 +593,20 @@ BEGIN
     _present := FOUND;
   END IF;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, -- AND goes on past a null, and tags_stand reads the catalog.
+  SELECT _present OR (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL, true, -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
-                     AND "switchbackfn_employees".tags_stand()
-                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+                THEN concat(CASE WHEN NOT "switchbackfn_employees".tags_stand() THEN ',' END,
+                            -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END], greatest(v.counter, 0)
   INTO _present, _shown, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1) v ON true;
   _shown := _present AND _shown;
   _answer.outcome := -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
 CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN _shown AND ltrim(_tags[2], ',') = ANY (_if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
      WHEN _present AND _if_none_match && _tags THEN 'PRECONDITION_FAILED'
      WHEN _kind = 'DELETE' THEN 'DELETED'
      WHEN _shown THEN 'UPDATED'
@@ -807,9 +813,11 @@ CREATE FUNCTION switchbackfn_employees.ends_a_move(_trigger name, _table oid) RE
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN _trigger = 'switchback_moved_insert' OR _trigger = 'switchback_moved_stray_insert'
-    AND concat(current_setting('switchback.updating_490336133', true))
-        ~ format('<%s (%s|%s)( left)?>', pg_partition_root(_table)::oid, pg_trigger_depth(), pg_trigger_depth() + 1);
+  IF _trigger = 'switchback_moved_stray_delete' THEN
+    PERFORM set_config('switchback.updating_490336133', replace(current_setting('switchback.updating_490336133'),
+      format('<%s %s stray>', pg_partition_root(_table)::oid, pg_trigger_depth()), ''), true);
+  END IF;
+  RETURN _trigger IN ('switchback_moved_insert', 'switchback_moved_stray_insert');
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.enter() RETURNS boolean
@@ -2635,7 +2643,9 @@ BEGIN
   PERFORM FROM "switchback_employees".state WHERE generation = 2 FOR NO KEY UPDATE SKIP LOCKED;
   IF FOUND THEN
     PERFORM "switchbackfn_employees".note_columns();
-    DELETE FROM "switchback_employees".boot WHERE admitted AND EXISTS (SELECT FROM "switchback_employees".overhauls);
+    -- The token's stem stays, which tells a search index that no write can have been lost.
+    UPDATE "switchback_employees".boot SET token = split_part(token, '.', 1) || '.' || gen_random_uuid(), admitted = false
+    WHERE admitted AND EXISTS (SELECT FROM "switchback_employees".overhauls);
   END IF;
 END $$;
 
@@ -5683,7 +5693,10 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
           FROM (SELECT k.*, greatest(v.counter, 0) AS counter,
                        CASE WHEN k.stale THEN 'STALE' ELSE -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
 CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (s.shown AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN NOT (s.shown AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN s.shown AND ltrim(s.tags[2], ',') = ANY (k.if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
      WHEN s.present AND k.if_none_match && s.tags THEN 'PRECONDITION_FAILED'
      WHEN k.kind = 'DELETE' THEN 'DELETED'
      WHEN s.shown THEN 'UPDATED'
@@ -5693,10 +5706,10 @@ CASE WHEN NOT s.shown AND k.kind <> 'PUT' THEN 'NOT_FOUND'
                 LATERAL (SELECT CASE WHEN false THEN "switchbackfn_employees".has_partitioned_root(ROW(k."k1"))
                                      ELSE (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL END
                          OFFSET 0) root(present),
-                LATERAL (SELECT root.present, root.present AND true AS shown, -- AND goes on past a null, and tags_stand reads the catalog.
+                LATERAL (SELECT root.present, root.present AND true AS shown, -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(k.if_match || k.if_none_match, '*') <> '{}') IS TRUE
-                     AND "switchbackfn_employees".tags_stand()
-                THEN concat(-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+                THEN concat(CASE WHEN NOT "switchbackfn_employees".tags_stand() THEN ',' END,
+                            -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), '.', coalesce(v.counter, 0)) END] AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
@@ -5844,7 +5857,7 @@ WHERE f.slice = (k.k1 / 1 & 15)::integer AND admitted AND started_at = pg_postma
     END IF;
     IF _given."id" IS NULL THEN
     _answer := "switchbackfn_employees".decide(_answer, k, _kind, _if_match, _if_none_match);
-      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED', 'EPOCH_OWED') THEN
         RETURN _answer;
       END IF;
 
