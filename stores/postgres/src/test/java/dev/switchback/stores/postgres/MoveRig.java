@@ -576,6 +576,12 @@ final class MoveRig implements AutoCloseable {
                 .toList();
     }
 
+    /** From the next orders on. */
+    MoveRig pause() {
+        paused = true;
+        return this;
+    }
+
     MoveRig awaitFault(String code) {
         return awaitFacts(facts ->
                 facts.mirror().faults().stream().anyMatch(fault -> fault.code().equals(code)));

@@ -302,7 +302,8 @@ class WholeTransactionTest {
             session.land();
         }
 
-        rig.readmit().awaitFault("misfits");
+        // Paused, or the agent would try the misfit again at once, and clear it before any report had shown it.
+        rig.pause().readmit().awaitFault("misfits");
 
         rig.awaitUntil(() ->
                 rig.side(true).fences().read().orElseThrow().fences().getFirst().authority());
