@@ -49,6 +49,7 @@ Reasoned and not built: a column whose output fails, which `COPY t (id)` would p
 An old server with several links, as in a reshard, keeps its names (`contract-superuser-copies-stale-rows`). Its other links still write the tables by name when the first has gone on alone, and a rename with
 the last comes too late. They would all have to be held, drained and closed in one step, though each has its own agent and epoch. That changes the protocol, and is not built.
 The names also stay if the plan keeps the old database, if a backup holds the tables during a readmit, or if our role may not create and drop a view beside them.
+So they do if a publication lists one: the drop waits for `ALTER PUBLICATION … DROP TABLE`, which `LastingVerdictTest` showed to fail on the view.
 There a superuser, a role with `BYPASSRLS` and the owner of a table with a restrictive policy can still dump the last rows.
 
 The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release. It passes on 15 and 18.

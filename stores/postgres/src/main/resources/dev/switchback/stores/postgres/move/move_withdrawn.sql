@@ -16,10 +16,12 @@ WHERE description = ${mark} AND pg_has_role(v.relowner, 'USAGE')
 SELECT (pg_identify_object('pg_class'::regclass, id, 0)).identity FROM (${standIns}) s ORDER BY id
 
 -- name: is_due
--- A server's other links would still write the tables by name. So must an operator who has a change to undo.
+-- A server's other links would still write the tables by name. So must an operator who has a change to undo,
+-- or a table to take out of a publication.
 SELECT CASE WHEN NOT EXISTS (${standIns}) AND to_regprocedure(${moveName} || '.shutter()') IS NOT NULL
                  AND EXISTS (SELECT FROM ${move}.move WHERE is_old AND layout <= ${layout})
                  AND (SELECT count(*) = 1 FROM ${move}.links)
+                 AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid IN (${tables}))
             THEN (SELECT shape = ${code}.shape() FROM ${state}.state) ELSE false END
 
 -- name: are_read
