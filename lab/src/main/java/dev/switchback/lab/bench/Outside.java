@@ -47,11 +47,13 @@ final class Outside {
         FleetInfo fleet = Json.read(Files.readAllBytes(cluster), FleetInfo.class);
         int shards = DirectShards.of(fleet).count();
         if (shards % parts != 0 || part < 0 || part >= parts) {
-            throw new CommandLine.ParameterException(
-                    command.commandLine(),
-                    "--parts must divide the " + shards + " shards, and --part be from 0 to one less");
+            throw misuse("--parts must divide the " + shards + " shards, and --part be from 0 to one less");
         }
         return fleet;
+    }
+
+    CommandLine.ParameterException misuse(String message) {
+        return new CommandLine.ParameterException(command.commandLine(), message);
     }
 
     Employees employees() {

@@ -77,7 +77,7 @@ public final class LeaveTables {
         return readings;
     }
 
-    private static List<LeaveRow> rows(DirectShards shards) {
+    public static List<LeaveRow> rows(DirectShards shards) {
         return shards
                 .inParallel(1, (connection, shard, stream) -> {
                     List<LeaveRow> rows = new ArrayList<>();
