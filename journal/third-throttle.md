@@ -45,12 +45,16 @@ One run each, with tracing added. The steps got shorter meanwhile, so **only the
 
 Two more splits were spoilt by a swamped host, and so was the peer's run. A rebuild whose writes wait went from 62 s to 51, at a p99 of 49 ms against 38 at rest.
 
+[third-throttle-trace.patch](third-throttle-trace.patch) has the tracing and the fixed paces. The forms that lost were on no branch, and have no patch.
+
 ## Wrong guesses
 - **That slow writes divided by work is the work's cost.** A hot record's come at any pace, so the ratio rose as the pace fell, down to a tenth of a stream.
 - **That a stall belongs to the streams of its own interval.** It lengthens the chunks that meet it, so foreign stalls looked caused: 30 simulated seconds for 24.
 - **That the easier of two limits can be taken ten times a second.** A burst hardly moves the median, so none counted.
 
 ## What is left
+[A later entry](holding-the-p99.md) takes up the aim, the collector and the noise.
+
 - A faster split has fewer writes around the steps. A shard may have about 125 slow ones, and expand and attach take 70 to 130.
 - In a split the agent sees only 60 to 80% of the clients' slow writes, which the simulator's model lacks. A lower aim would probably hold, but costs the model's
   split more than its limit of 16 s.
