@@ -57,3 +57,7 @@ Chunks of 8 ms failed two simulated cases, one of them on a single seed. `stalls
 - Expand is a lock of 8 to 11 ms and then cold calls of 28 to 58. When those are long, they alone break a shard's p99. Attach is a lock of 12 to 18 ms and calls of 12 to 28.
 - The first chunk begins at 2.1 s: 1.2 of rehearsal, 0.6 for tables and functions, and 0.3 for facts, a look and the ranges. Nothing was built for that.
 - The last shard's copy ends up to 4 s after the first's, and the others' room is then not used up.
+
+## Result
+Untraced and checked, four of six splits held, at a median of 13.0 s, where none had at 13.5. Both misses had a long stall at expand, whose cause was not traced. `--young` held in its one run.
+Two single runs were worse than before, and neither was traced: `--load sql` took 26.6 s for 15.4 and still missed, and `peak` had a p99 of 1,594 ms for 221, on a host three times as busy. ZGC needs spare cores, so it may share the blame there.
