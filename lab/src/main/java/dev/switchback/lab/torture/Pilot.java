@@ -191,6 +191,9 @@ final class Pilot {
             attempt(new Command.Repair(migration, MigrationOrders.RepairSource.AUTHORITY));
         } else if (codes.stream().anyMatch(UNVERIFIED::contains) && !status.paused()) {
             attempt(new Command.Verify(migration));
+        } else if (status.blockers().stream().anyMatch(blocker -> blocker.next().startsWith("run amend;"))) {
+            // As when a table that is being replaced has gained an index.
+            attempt(new Command.Amend(migration, null));
         } else if (command instanceof Command.Cutover && !HANDING_OVER.contains(status.phase())) {
             // A store may have declined it.
             accepted = false;
