@@ -78,6 +78,7 @@ final class AgentAttempt implements Channel.Receiver {
     private void begin() {
         sentNanos = System.nanoTime();
         heardBeforeWait = link.timesHeardOverHttp();
+        link.noteSent(sentNanos);
         suspicion = link.all().suspicions().set(this::overdue);
     }
 

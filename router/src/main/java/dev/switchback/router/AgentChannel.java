@@ -53,7 +53,7 @@ final class AgentChannel implements Channel.Receiver {
         closeIfUseless();
     }
 
-    /** Ends with the next frame of any call, and never fails. */
+    /** Ends with the next frame of any call, and fails if the channel closes first. */
     Future<Void> ping() {
         if (nextFrame == null) {
             nextFrame = Promise.promise();
@@ -68,7 +68,7 @@ final class AgentChannel implements Channel.Receiver {
     }
 
     private void closeIfUseless() {
-        if (doubted && calls.isEmpty()) {
+        if (doubted && !closed && calls.isEmpty()) {
             channel.close();
         }
     }
@@ -80,7 +80,7 @@ final class AgentChannel implements Channel.Receiver {
         if (nextFrame != null) {
             Promise<Void> awaited = nextFrame;
             nextFrame = null;
-            awaited.complete();
+            awaited.tryComplete();
         }
         Channel.Receiver caller = calls.get(frame.call());
         if (caller != null) {
@@ -91,6 +91,9 @@ final class AgentChannel implements Channel.Receiver {
     @Override
     public void closed() {
         closed = true;
+        if (nextFrame != null) {
+            nextFrame.tryFail("the channel has closed");
+        }
         List.copyOf(calls.values()).forEach(Channel.Receiver::closed);
     }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class AgentLink {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long UPGRADE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Longer than nearly every call takes the agent, so that few wait for a ping. */
+    private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
+
     private static final int SWITCHING_PROTOCOLS = 101;
 
     private final AgentLinks.Shared all;
@@ -37,6 +40,9 @@ final class AgentLink {
     private long timesHeard;
     private long timesHeardOverHttp;
     private int hopMicros;
+    private boolean owesAnswer;
+    private long owesSinceNanos;
+    private Future<?> signOfLife = Future.succeededFuture();
     private Future<Boolean> probe = Future.succeededFuture(true);
     private long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
     private @Nullable AgentChannel channel;
@@ -69,6 +75,26 @@ final class AgentLink {
             var _ = probe();
         }
         return !down;
+    }
+
+    /** It has said nothing since a call that it would usually have answered by now. That call may only be a slow one. */
+    boolean isQuiet() {
+        return owesAnswer && !down && System.nanoTime() - owesSinceNanos > QUIET_NANOS + 2_000L * hopMicros;
+    }
+
+    /** Ends once the agent is heard from, which takes a well one a round trip, or is believed down. It never fails. */
+    Future<?> untilHeardOrDown() {
+        if (signOfLife.isComplete()) {
+            signOfLife = ping().transform(pinged -> pinged.succeeded() ? Future.succeededFuture(true) : probe());
+        }
+        return signOfLife;
+    }
+
+    void noteSent(long nanos) {
+        if (!owesAnswer) {
+            owesAnswer = true;
+            owesSinceNanos = nanos;
+        }
     }
 
     /**
@@ -163,6 +189,7 @@ final class AgentLink {
 
     private void heard() {
         timesHeard++;
+        owesAnswer = false;
         down = false;
     }
 

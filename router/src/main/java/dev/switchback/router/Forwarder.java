@@ -175,7 +175,17 @@ final class Forwarder {
             return result.future();
         }
 
+        /** What is sent to an agent that has stopped cannot be taken back, so a call first waits to hear from a quiet one. */
         void send(List<String> agents, Object message) {
+            AgentLink first = agents.size() > 1 ? links.choose(agents, agentsSkipped) : null;
+            if (first != null && first.isQuiet()) {
+                first.untilHeardOrDown().onComplete(_ -> GuardedSteps.guarded(result, () -> sendNow(agents, message)));
+            } else {
+                sendNow(agents, message);
+            }
+        }
+
+        private void sendNow(List<String> agents, Object message) {
             share.requireClient();
             if (agents.isEmpty()) {
                 retryLater("no agent serves it");

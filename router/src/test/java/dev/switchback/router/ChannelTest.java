@@ -9,6 +9,12 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Packed;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.router.FakeChannels.Asked;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -23,6 +29,8 @@ class ChannelTest extends RouterFixture {
     private static final String KEY = PEOPLE + "/1";
 
     private final FakeChannels channels = new FakeChannels();
+    private final HttpClient http2 = spareAgent.vertx.createHttpClient(
+            new HttpClientOptions().setProtocolVersion(HttpVersion.HTTP_2).setHttp2ClearTextUpgrade(false));
 
     @BeforeEach
     void offerChannels() {
@@ -39,6 +47,26 @@ class ChannelTest extends RouterFixture {
         channels.requests.clear();
         await(() -> get(KEY).statusCode() == 200 && !channels.requests.isEmpty());
         List.of(channels.requests, agent.requests, spareAgent.requests).forEach(List::clear);
+    }
+
+    /** All on one connection, also while they overlap. */
+    private Future<Integer> putOnTheSameLoop() {
+        return http2.request(HttpMethod.PUT, url.getPort(), url.getHost(), KEY)
+                .compose(request -> request.putHeader("Authorization", "Bearer " + FakeServer.TOKEN)
+                        .send("{}"))
+                .map(HttpClientResponse::statusCode);
+    }
+
+    /** The agent claims all of each earlier call's time, so that a slow machine does not pass for a long way. */
+    private void leaveAWriteUnanswered() throws InterruptedException {
+        channels.script.add(asked -> asked.channel()
+                .send(new Frame(
+                        asked.frame().call(), 200, Integer.MAX_VALUE, Packed.bytes(FakeAgent.echo(asked.request())))));
+        await(() -> putOnTheSameLoop().await() == 201 && channels.script.isEmpty());
+        channels.script.add(_ -> {});
+        var _ = putOnTheSameLoop();
+        await(channels.script::isEmpty);
+        Thread.sleep(SHORT);
     }
 
     @Test
@@ -141,6 +169,30 @@ class ChannelTest extends RouterFixture {
 
         agent.hung = false;
         awaitAChannel();
+    }
+
+    @Test
+    void aWriteIsNotSentAfterOneThatAHungAgentHasLeftUnanswered() throws Exception {
+        start(patient());
+        leaveAWriteUnanswered();
+        channels.silenceThoseOpen();
+
+        Future<Integer> next = putOnTheSameLoop();
+        await(() -> channels.ignored.get() > 0);
+        agent.close();
+
+        assertThat(next.await()).isEqualTo(201);
+        assertThat(spareAgent.requests).hasSize(1);
+    }
+
+    @Test
+    void aWriteGoesToAnAgentThatIsOnlySlowWithAnother() throws Exception {
+        start(patient());
+        leaveAWriteUnanswered();
+
+        assertThat(putOnTheSameLoop().await()).isEqualTo(201);
+        assertThat(channels.pings).hasPositiveValue();
+        assertThat(spareAgent.requests).isEmpty();
     }
 
     @Test

@@ -19,6 +19,7 @@ final class FakeChannels {
     final List<DataRequest> requests = new CopyOnWriteArrayList<>();
     final Queue<Consumer<Asked>> script = new ConcurrentLinkedQueue<>();
     final AtomicInteger pings = new AtomicInteger();
+    final AtomicInteger ignored = new AtomicInteger();
     final AtomicInteger closed = new AtomicInteger();
     private final List<End> ends = new CopyOnWriteArrayList<>();
 
@@ -57,6 +58,7 @@ final class FakeChannels {
         public void receive(Frame frame) {
             Asked asked = new Asked(channel, frame);
             if (silent) {
+                ignored.incrementAndGet();
                 return;
             }
             if (frame.payload().length == 0) {
