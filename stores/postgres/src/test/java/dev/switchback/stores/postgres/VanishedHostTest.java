@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Connections;
+import dev.switchback.stores.postgres.jdbc.Scout;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.SessionSettings;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -54,6 +56,46 @@ class VanishedHostTest {
 
             assertThat(first.isClosed() && second.isClosed()).isTrue();
             assertThat(later.isClosed()).isFalse();
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aCallEndsOnceTheAddressLeadsToAnotherServerThoughNobodyAsksForIt() throws SQLException {
+        try (Database primary = new Database("");
+                Database promoted = Database.newStore();
+                Connection waiting = primary.connectApplication()) {
+            Connections connections = new Connections();
+            connections.opened(waiting, new Session(waiting, SessionSettings.of(waiting)));
+
+            try (Scout scout = new Scout(promoted::connectApplication, connections, false)) {
+                scout.watch();
+
+                assertThatThrownBy(() -> waiting.createStatement().execute("SELECT pg_sleep(100)"))
+                        .isInstanceOf(SQLException.class);
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aServerThatIsOnlyQuietKeepsItsConnections() throws SQLException, InterruptedException {
+        try (Database primary = new Database("");
+                Connection waiting = primary.connectApplication()) {
+            Connections connections = new Connections();
+            connections.opened(waiting, new Session(waiting, SessionSettings.of(waiting)));
+            CountDownLatch secondLogin = new CountDownLatch(2);
+            Scout.Login counted = () -> {
+                secondLogin.countDown();
+                return primary.connectApplication();
+            };
+
+            try (Scout scout = new Scout(counted, connections, false)) {
+                scout.watch();
+                secondLogin.await();
+            }
+
+            assertThat(waiting.isClosed()).isFalse();
         }
     }
 

@@ -52,6 +52,20 @@ public final class Connections {
         heardSinceBreak.clear();
     }
 
+    /** A pool tries a connection that has been idle before it gives it out, so none is {@link #opened} for long after its host is gone. */
+    synchronized boolean areOpenButQuietFor(Duration time) {
+        return System.nanoTime() - answeredNanos > time.toNanos()
+                && runs.keySet().stream().anyMatch(Connections::isOpen);
+    }
+
+    private static boolean isOpen(Connection connection) {
+        try {
+            return !connection.isClosed();
+        } catch (SQLException broken) {
+            return false;
+        }
+    }
+
     /** An attempt to connect got no answer, not even a refusal. */
     void unanswered() {
         boolean gone;

@@ -3,8 +3,10 @@ package dev.switchback.stores.postgres.jdbc;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Properties;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -61,6 +63,16 @@ final class Pool implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    /** A new one that logs in as the pool's do, and is none of them. */
+    Connection connectionApart() throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(config.getDataSourceProperties());
+        if (config.getUsername() != null) {
+            properties.setProperty("user", config.getUsername());
+        }
+        return DriverManager.getConnection(config.getJdbcUrl(), properties);
     }
 
     private synchronized void replace(HikariDataSource spoiled) {

@@ -15,14 +15,12 @@ import java.net.SocketTimeoutException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -67,6 +65,7 @@ public final class Server implements AutoCloseable {
     private final SilentSessions silentSessions;
     private final UnclaimedSessions unclaimedSessions;
     private final LostCalls lostCalls;
+    private final Scout scout;
     private final ReservedConnection reservedConnection;
     private final WorkQueue looks;
     private final WorkQueue steps;
@@ -109,6 +108,10 @@ public final class Server implements AutoCloseable {
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
         reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
+        scout = new Scout(
+                foreground::connectionApart,
+                connections,
+                ShardUrl.parse(url).hosts().contains(","));
     }
 
     private Server(Server whole, CodeSwapGate codeSwapGate, @Nullable Place place) {
@@ -124,6 +127,7 @@ public final class Server implements AutoCloseable {
         silentSessions = whole.silentSessions;
         unclaimedSessions = whole.unclaimedSessions;
         lostCalls = whole.lostCalls;
+        scout = whole.scout;
         reservedConnection = whole.reservedConnection;
         looks = whole.looks;
         steps = whole.steps;
@@ -321,6 +325,7 @@ public final class Server implements AutoCloseable {
             Session session = new Session(connection, settings, standbys);
             connections.opened(connection, session);
             silentSessions.watch();
+            scout.watch();
             return place == null
                     ? session
                     : new Session(connection, confirm(place, connection, settings, inBackground), standbys);
@@ -354,12 +359,7 @@ public final class Server implements AutoCloseable {
 
     /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
     private void knock(Pool pool) {
-        Properties properties = new Properties();
-        properties.putAll(pool.config().getDataSourceProperties());
-        if (pool.config().getUsername() != null) {
-            properties.setProperty("user", pool.config().getUsername());
-        }
-        try (var _ = DriverManager.getConnection(pool.config().getJdbcUrl(), properties)) {
+        try (var _ = pool.connectionApart()) {
             refusing.set(false);
         } catch (SQLException e) {
             if (isNoServer(e)) {
@@ -475,6 +475,7 @@ public final class Server implements AutoCloseable {
     public void close() {
         silentSessions.close();
         lostCalls.close();
+        scout.close();
         foreground.close();
         readers.close();
         courier.close();

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Ends the sessions that a paused or powerless agent has left in the middle of a statement, with the application's tables locked. */
 final class SilentSessions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SilentSessions.class);
-    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    static final Duration INTERVAL = Duration.ofSeconds(1);
 
     /** Counted in looks and not by a clock, since it may be this agent that was paused. */
     private static final int SIGHTINGS = 5;
