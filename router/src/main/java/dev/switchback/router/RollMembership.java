@@ -97,7 +97,7 @@ final class RollMembership {
                 stillOnRoll &= failed.problem().status() == 503;
                 if (failed.problem().status() < 500 || System.nanoTime() - deadline > 0) {
                     if (stillOnRoll) {
-                        lastKnown.keep(routes.table());
+                        lastKnown.keep(routes.table().brief());
                         lastKnown.flush();
                     }
                     LOG.warn(
@@ -156,9 +156,9 @@ final class RollMembership {
 
     /** A recalled table confirms nothing, and gives way to any answer, since it may be another cluster's. */
     private void join() {
-        RouterCall call = new RouterCall(config.name(), config.listen().toString(), Map.of(), 0);
+        RouterCall call = new RouterCall(config.name(), config.listen().toString(), Map.of(), 0, true);
         routes.replace(controllers.post(RouterCall.JOIN, call, RoutingTable.class, CALL_TIMEOUT));
-        lastKnown.keep(routes.table());
+        lastKnown.keep(routes.table().brief());
         if (standing.compareAndSet(Standing.JOINING, Standing.ON_ROLL)
                 || standing.compareAndSet(Standing.RECALLING, Standing.ON_ROLL)) {
             LOG.info("{} is on the roll", config);
@@ -172,7 +172,7 @@ final class RollMembership {
                 .map(held -> controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
                 .orElse(table));
         if (routes.revision() > call.revision()) {
-            lastKnown.keep(routes.table());
+            lastKnown.keep(routes.table().brief());
         }
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()
@@ -189,7 +189,7 @@ final class RollMembership {
 
     /** The confirmed epochs are read from the very table that requests use, so they cannot run ahead of it. */
     private RouterCall call() {
-        return new RouterCall(config.name(), config.listen().toString(), routes.epochs(), routes.revision());
+        return new RouterCall(config.name(), config.listen().toString(), routes.epochs(), routes.revision(), true);
     }
 
     private ProblemException unavailable(String code, String why) {

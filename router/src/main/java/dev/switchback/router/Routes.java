@@ -106,7 +106,7 @@ final class Routes {
     synchronized void replace(RoutingTable offered) {
         keyring = new Keyring(offered.tokens());
         tokens = tokens.with(offered);
-        table = offered;
+        table = offered.whole();
         aheadOfControllers = false;
         watchers.forEach(Runnable::run);
     }
@@ -147,15 +147,8 @@ final class Routes {
         List<ShardRoutes> shards = new ArrayList<>(routes.shards());
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
-        datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
-        table = new RoutingTable(
-                table.revision(),
-                datasets,
-                table.services(),
-                table.indexes(),
-                table.tokens(),
-                table.stores(),
-                table.changes());
+        datasets.put(dataset, routes.with(shards));
+        table = table.with(datasets);
         aheadOfControllers = true;
         watchers.forEach(Runnable::run);
     }

@@ -12,6 +12,7 @@ import dev.switchback.core.cluster.Addresses;
 import dev.switchback.core.cluster.RevivedTokens;
 import dev.switchback.core.cluster.Roll;
 import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Views;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.RollEntry;
@@ -34,6 +35,7 @@ import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,10 +44,16 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What routers, agents and the other controllers call. */
 public final class NodeApi {
+    /** About what a table costs a router and its controller, so a small fleet's tables are hardly held. */
+    private static final Duration HELD_FOR_EACH_ROUTER = Duration.ofMillis(1);
+
+    private static final Duration HELD_AT_MOST = Duration.ofMillis(500);
+
     private final NodeServer server;
     private final Quorum quorum;
     private final Replica replica;
@@ -55,10 +63,8 @@ public final class NodeApi {
     private final RouterCalls routerCalls;
     private final SqlSessionSurvey ports;
     private final Receipts receipts = new Receipts();
-    private final Feed routing = new Feed(
-            state -> state.revisions().routing(),
-            RevivedTokens::routing,
-            revision -> new RoutingTable(revision, Map.of(), Map.of(), Map.of()));
+    private final Feed routing = routingFeed(UnaryOperator.identity());
+    private final Feed briefRouting = routingFeed(RoutingTable::brief);
     private final Feed orders = new Feed(
             state -> state.revisions().orders(),
             Addresses::orders,
@@ -120,7 +126,7 @@ public final class NodeApi {
     private Object join(RouterCall call) {
         State state = quorum.after(new Proposal(new Input.Join(call.name(), call.url()), null));
         Roll.placeOf(state, call.name(), call.url()).ifPresent(place -> routerCalls.heard(place, call.revision()));
-        return routing.of(state);
+        return routingFor(call).of(state);
     }
 
     private Object leave(RouterCall call) {
@@ -142,11 +148,39 @@ public final class NodeApi {
         if (confirmsMore(call, Objects.requireNonNull(known.routers().get(place)))) {
             confirmations.add(place, call.confirmed());
         }
-        return watch(
+        if (awaitNews(
                 routing,
                 call.revision(),
                 RouterCall.WATCH_WAIT,
-                state -> !state.routers().containsKey(place));
+                state -> !state.routers().containsKey(place))) {
+            awaitRestOfStep();
+        }
+        return routingFor(call).since(call.revision(), replica.state());
+    }
+
+    /**
+     * Shards report a step one by one, and only the last table can be confirmed. Sending each to every router would take the processors
+     * from the step and from the clients. Meanwhile a router learns a shard's routes from the shard.
+     */
+    private void awaitRestOfStep() {
+        Duration held =
+                HELD_FOR_EACH_ROUTER.multipliedBy(replica.state().routers().size());
+        var _ = replica.await(
+                state -> Views.routed(state)
+                        .noneMatch(dataset ->
+                                dataset.epoch().isAfter(dataset.reported().epoch())),
+                Collections.min(List.of(held, HELD_AT_MOST)));
+    }
+
+    private Feed routingFor(RouterCall call) {
+        return call.brief() ? briefRouting : routing;
+    }
+
+    private static Feed routingFeed(UnaryOperator<RoutingTable> form) {
+        return new Feed(
+                state -> state.revisions().routing(),
+                state -> form.apply(RevivedTokens.routing(state)),
+                revision -> new RoutingTable(revision, Map.of(), Map.of(), Map.of()));
     }
 
     private Object offTheRoll(State state, RouterCall call) {
@@ -204,7 +238,8 @@ public final class NodeApi {
             quorum.after(
                     new Proposal(new Input.EnrolAgent(call.name(), call.url(), call.near(), call.release()), null));
         }
-        return watch(orders, call.revision(), AgentCall.WATCH_WAIT, _ -> false);
+        var _ = awaitNews(orders, call.revision(), AgentCall.WATCH_WAIT, _ -> false);
+        return orders.since(call.revision(), replica.state());
     }
 
     private Object report(AgentReport report) {
@@ -227,7 +262,7 @@ public final class NodeApi {
                 && dataset.adoptedAt().equals(check.adoptedAt());
     }
 
-    private Object watch(Feed feed, long held, Duration wait, Predicate<State> endsEarly) {
+    private boolean awaitNews(Feed feed, long held, Duration wait, Predicate<State> endsEarly) {
         if (!quorum.caughtUp()) {
             quorum.read(null);
         }
@@ -236,7 +271,7 @@ public final class NodeApi {
             // It may be cut off from the others, and must not keep its watchers from them.
             throw new ProblemException(503, "no_leader", "this controller knows of no leader");
         }
-        return feed.since(held, replica.state());
+        return news;
     }
 
     /** One view of the state, turned into JSON once for all who watch it. */

@@ -99,7 +99,7 @@ final class StandIns implements AutoCloseable {
             if (held != null) {
                 held.datasets().forEach((dataset, routes) -> epochs.put(dataset, routes.epoch()));
             }
-            RouterCall call = new RouterCall(name, url(), epochs, held == null ? 0 : held.revision());
+            RouterCall call = new RouterCall(name, url(), epochs, held == null ? 0 : held.revision(), true);
             RoutingTable table = post(
                     client,
                     controller.resolve(held == null ? RouterCall.JOIN : RouterCall.WATCH),

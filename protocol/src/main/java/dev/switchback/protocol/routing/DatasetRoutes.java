@@ -23,6 +23,10 @@ public record DatasetRoutes(
         return shards.get(slice.shard()).routes().get(slice.bucket());
     }
 
+    public DatasetRoutes with(List<ShardRoutes> others) {
+        return new DatasetRoutes(epoch, slicing, layouts, others, shapedAt);
+    }
+
     public Optional<LayoutName> layout(LayoutId id) {
         return layouts.stream().filter(layout -> layout.id().equals(id)).findFirst();
     }

@@ -9,8 +9,9 @@ import java.util.Map;
  *
  * @param confirmed for each dataset, the {@link DatasetRoutes#epoch} that the router now routes by
  * @param revision the {@link RoutingTable#revision} that it holds, or 0
+ * @param brief it takes a {@link RoutingTable#brief} table, which an earlier release does not
  */
-public record RouterCall(String name, String url, Map<String, Epoch> confirmed, long revision) {
+public record RouterCall(String name, String url, Map<String, Epoch> confirmed, long revision, boolean brief) {
     /** Puts the router on the roll, through the log, and answers with the current {@link RoutingTable}. */
     public static final String JOIN = "/v1/routers/join";
 
@@ -27,4 +28,8 @@ public record RouterCall(String name, String url, Map<String, Epoch> confirmed, 
     public static final String LEAVE = "/v1/routers/leave";
 
     public static final Duration WATCH_WAIT = Duration.ofSeconds(2);
+
+    public RouterCall(String name, String url, Map<String, Epoch> confirmed, long revision) {
+        this(name, url, confirmed, revision, false);
+    }
 }

@@ -1,13 +1,17 @@
 package dev.switchback.protocol.routing;
 
 import dev.switchback.protocol.Past;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,32 @@ public record RoutingTable(
             Map<String, ServiceSpec> services,
             Map<String, IndexRoutes> indexes) {
         this(revision, datasets, services, indexes, List.of(), Map.of(), null);
+    }
+
+    /** For sending and saving: a shard whose slices all have one route gives it once. */
+    public RoutingTable brief() {
+        return withRoutes((routes, slices) -> routes.stream().distinct().count() == 1 ? routes.subList(0, 1) : routes);
+    }
+
+    /** Undoes {@link #brief}, if that was done. */
+    public RoutingTable whole() {
+        return withRoutes((routes, slices) -> routes.size() == 1 ? Collections.nCopies(slices, routes.get(0)) : routes);
+    }
+
+    private RoutingTable withRoutes(BiFunction<List<Route>, Integer, List<Route>> ofShard) {
+        Map<String, DatasetRoutes> changed = new TreeMap<>();
+        datasets.forEach((name, dataset) -> changed.put(
+                name,
+                dataset.with(dataset.shards().stream()
+                        .map(shard -> new DatasetRoutes.ShardRoutes(
+                                shard.agents(),
+                                ofShard.apply(shard.routes(), dataset.slicing().bucketsPerShard())))
+                        .toList())));
+        return with(changed);
+    }
+
+    public RoutingTable with(Map<String, DatasetRoutes> others) {
+        return new RoutingTable(revision, others, services, indexes, tokens, stores, changes);
     }
 
     public RoutingTable with(Past known) {
