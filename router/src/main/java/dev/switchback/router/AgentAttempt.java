@@ -31,6 +31,7 @@ final class AgentAttempt implements Channel.Receiver {
     private final AgentLink link;
     private final boolean write;
     private final boolean search;
+    private final boolean landing;
     private final Duration timeout;
     private final boolean impatient;
     private final Budget.Share share;
@@ -47,7 +48,8 @@ final class AgentAttempt implements Channel.Receiver {
 
     AgentAttempt(AgentLink link, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
         this.link = link;
-        this.write = safety == Safety.WRITE;
+        this.write = safety.writes();
+        this.landing = safety == Safety.LANDING;
         this.search = safety == Safety.SEARCH;
         this.timeout = timeout;
         this.impatient = impatient;
@@ -83,12 +85,32 @@ final class AgentAttempt implements Channel.Receiver {
     }
 
     private void overdue() {
-        expireAfter(timeout.minus(link.all().suspicions().length()));
+        Duration left = timeout.minus(link.all().suspicions().length());
+        if (landing) {
+            leaveIfSilentHalfway(left.dividedBy(2));
+        } else {
+            expireAfter(left);
+        }
         link.probe().onSuccess(answered -> {
             if (!answered && !write && impatient) {
-                finish(new Outcome.Lost(link + " is not answering"));
+                leave();
             }
         });
+    }
+
+    private void leaveIfSilentHalfway(Duration half) {
+        timer = link.all().vertx().setTimer(half.toMillis(), _ -> {
+            expireAfter(half);
+            link.probe().onSuccess(answered -> {
+                if (!answered) {
+                    leave();
+                }
+            });
+        });
+    }
+
+    private void leave() {
+        finish(new Outcome.Lost(link + " is not answering"));
     }
 
     private void expireAfter(Duration left) {

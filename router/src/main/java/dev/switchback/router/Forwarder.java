@@ -51,7 +51,13 @@ final class Forwarder {
         /** Sent again, but an agent that says "unknown" has the last word. */
         SETTLE,
         /** Never sent again. */
-        WRITE
+        WRITE,
+        /** As a write, but any agent can tell what became of it. So it waits for a silent one only while its server would. */
+        LANDING;
+
+        boolean writes() {
+            return this == WRITE || this == LANDING;
+        }
     }
 
     /**
@@ -288,7 +294,7 @@ final class Forwarder {
         }
 
         private boolean write() {
-            return safety == Safety.WRITE;
+            return safety.writes();
         }
     }
 

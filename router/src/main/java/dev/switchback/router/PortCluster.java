@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.node.Channel;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Epoch;
@@ -49,7 +50,8 @@ final class PortCluster implements PortFleet {
     @Override
     public CompletableFuture<DataReply> ask(PortRequest request) {
         Safety safety = switch (request.question()) {
-            case PortRequest.Land _ -> Safety.WRITE;
+            // A server holds a large transaction for longer.
+            case PortRequest.Land(var sealed) -> sealed.chars() > Channel.REQUEST_BYTES ? Safety.WRITE : Safety.LANDING;
             case PortRequest.Decide _ -> Safety.SETTLE;
             case PortRequest.Routes _, PortRequest.Pass _, PortRequest.Vouch _, PortRequest.Outlast _ -> Safety.READ;
         };

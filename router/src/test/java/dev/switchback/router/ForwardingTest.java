@@ -2,13 +2,21 @@ package dev.switchback.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.routing.DatasetRoutes;
+import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
+import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -34,6 +42,25 @@ class ForwardingTest extends RouterFixture {
         assertThat(header(response, "Switchback-Layout")).isEqualTo("split");
         assertThat(agent.epochsSeen()).containsExactly(3L, 5L, 5L, 3L);
         assertThat(metric("switchback_router_stale_rejections_total")).isEqualTo(1);
+    }
+
+    @Test
+    void aBriefTableRoutesAsTheWholeOne() throws IOException {
+        RoutingTable even = table(1, 3, ORIGINAL);
+        DatasetRoutes people = even.datasets().get("people");
+        List<Route> canary = new ArrayList<>(routes(3, ORIGINAL));
+        canary.set(1, new Route(new Epoch(4), SPLIT));
+        ShardRoutes usual = people.shards().getFirst();
+        DatasetRoutes whole = people.with(List.of(usual, new ShardRoutes(usual.agents(), canary), usual));
+        controller.table = even.with(Map.of("people", whole)).brief();
+        otherController.table = controller.table;
+        start(patient());
+
+        assertThat(controller.table.datasets().get("people").shards())
+                .extracting(shard -> shard.routes().size())
+                .containsExactly(1, canary.size(), 1);
+        assertThat(Json.read(get("/v1/datasets/people/routes").body(), DatasetRoutes.class))
+                .isEqualTo(whole);
     }
 
     @Test

@@ -19,6 +19,13 @@ final class Endpoints {
 
     private final Map<Checks, SslContext> contexts = new ConcurrentHashMap<>();
 
+    private final Map<Destination.Server, RunCheck.Question> questions = new ConcurrentHashMap<>();
+
+    /** Those under way, which all sessions share. */
+    Map<Destination.Server, RunCheck.Question> questions() {
+        return questions;
+    }
+
     List<Endpoint> of(Destination.Server server) {
         String mode = server.sslMode();
         boolean needsTls = mode.equals("require") || mode.startsWith("verify");

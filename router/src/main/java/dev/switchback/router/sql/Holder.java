@@ -6,6 +6,8 @@ import dev.switchback.router.sql.Transaction.Stage;
 import dev.switchback.router.sql.Upstream.Slot;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ final class Holder {
     private static final String ROLE = "SELECT pg_catalog.current_setting('role')";
     private static final String SET_ROLE = "SELECT pg_catalog.set_config('role', $1, false)";
     private static final Duration HANG_UP_PATIENCE = Duration.ofSeconds(5);
+
+    /** Its server would take the holder for dead just when the router turns from a silent agent to another. */
+    private static final Duration KEEP_ALIVE_AFTER = Duration.ofSeconds(2);
 
     private final Loop loop;
     private final Transaction transaction;
@@ -98,8 +103,15 @@ final class Holder {
 
     private void land(Entry.Sealed sealed) {
         transaction.stage = Stage.LANDING;
+        CompletableFuture<Optional<SqlRefusal>> landing = sealed.land();
+        Future<?> keepAlive = loop.after(KEEP_ALIVE_AFTER, () -> {
+            if (!landing.isDone() && !transaction.isGivenUp() && server.isConnected()) {
+                server.keepAlive();
+            }
+        });
+        var _ = landing.whenComplete((_, _) -> keepAlive.cancel(false));
         loop.await(
-                sealed.land(),
+                landing,
                 verdict -> finish(sealed, verdict),
                 _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict), this::letGo));
     }

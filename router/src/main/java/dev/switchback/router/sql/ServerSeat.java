@@ -35,6 +35,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private final TypeNumbers types;
     private final Host host;
     private final Spare spare;
+    private final RunCheck runCheck;
 
     private @Nullable Found present;
     private @Nullable Entry entry;
@@ -58,6 +59,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         this.types = types;
         this.host = host;
         this.spare = new Spare(loop);
+        this.runCheck = new RunCheck(loop, login);
     }
 
     @Nullable
@@ -129,6 +131,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     }
 
     void routesChanged() {
+        runCheck.routesChanged(present);
         Spare.Held held = spare.held();
         if (held != null && database.hasAbandoned(held.store())) {
             spare.drop();
@@ -290,6 +293,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
 
     /** Sends what has been written to any of its connections. */
     void flush() {
+        runCheck.look();
         if (present != null) {
             present.server().flush();
         }

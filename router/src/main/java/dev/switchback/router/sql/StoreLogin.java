@@ -8,6 +8,7 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import io.netty.util.concurrent.Future;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 
 /** Logs one session in to stores, with its client's own role and password. */
 final class StoreLogin {
+    /** A host that has lost power takes the whole of a login's time to fail. */
+    private static final Duration BEFORE_LATER_HOSTS = Duration.ofSeconds(1);
+
     private final Loop loop;
     private final SessionMemory memory;
     private final Endpoints endpoints;
@@ -32,6 +36,10 @@ final class StoreLogin {
     /** Whether waiting may mend a login that failed so. */
     static boolean mayPass(Diagnostic failure) {
         return failure.is(SqlState.CONNECTION_FAILURE) || failure.code().startsWith("57");
+    }
+
+    Endpoints endpoints() {
+        return endpoints;
     }
 
     /** @throws SqlRefusal if the store's address is of no use */
@@ -54,6 +62,7 @@ final class StoreLogin {
         private final Upstream.Listener listener;
         private final Consumer<Upstream> then;
         private final Consumer<Diagnostic> otherwise;
+        private boolean over;
 
         Attempt(
                 Destination store,
@@ -70,6 +79,7 @@ final class StoreLogin {
 
         void tryHosts(List<Endpoint> hosts) {
             Future<ServerLogin.Established> attempt = ServerLogin.to(loop.thread(), hosts.getFirst(), login);
+            tryLaterHostsBeside(attempt, hosts.subList(1, hosts.size()));
             var _ = attempt.addListener(_ -> {
                 ServerLogin.Established established = attempt.getNow();
                 if (established == null) {
@@ -82,10 +92,32 @@ final class StoreLogin {
                         server.drop();
                         failed(hosts, PortErrors.of(SqlState.CANNOT_CONNECT_NOW, store.name() + " is a standby"));
                     } else {
-                        then.accept(server);
+                        succeeded(server);
                     }
                 });
             });
+        }
+
+        /** Again and again, since one may be promoted meanwhile. Their refusals count for nothing while the earlier host may yet answer. */
+        private void tryLaterHostsBeside(Future<?> earlier, List<Endpoint> later) {
+            if (later.isEmpty()) {
+                return;
+            }
+            var _ = loop.after(BEFORE_LATER_HOSTS, () -> {
+                if (!over && !earlier.isDone()) {
+                    new Attempt(store, login, listener, this::succeeded, _ -> tryLaterHostsBeside(earlier, later))
+                            .tryHosts(later);
+                }
+            });
+        }
+
+        private void succeeded(Upstream server) {
+            if (over) {
+                server.drop();
+            } else {
+                over = true;
+                then.accept(server);
+            }
         }
 
         private Diagnostic why(Throwable cause) {
@@ -96,9 +128,13 @@ final class StoreLogin {
         }
 
         private void failed(List<Endpoint> hosts, Diagnostic why) {
+            if (over) {
+                return;
+            }
             if (hosts.size() > 1 && mayPass(why)) {
                 tryHosts(hosts.subList(1, hosts.size()));
             } else {
+                over = true;
                 otherwise.accept(why);
             }
         }

@@ -23,7 +23,7 @@ final class StoreSearch {
 
     private static final Duration SLOW = Duration.ofMillis(500);
     private static final int LOOKS_AT_SPARE = 3;
-    private static final String STARTED_AT =
+    static final String STARTED_AT =
             "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
     /** Behind a pooler, the id that comes with the login is the pooler's own. */

@@ -83,6 +83,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private Map<String, String> parameters;
     private @Nullable ByteBuf out;
     private @Nullable Future<?> cancelling;
+    private long reads;
     private char status = Backend.IDLE;
     private boolean midMessage;
     private boolean hasRunSinceReady;
@@ -127,6 +128,15 @@ final class Upstream extends ChannelInboundHandlerAdapter {
 
     boolean isRunningForClient() {
         return dues.hasClients();
+    }
+
+    boolean owesReply() {
+        return dues.size() > 0;
+    }
+
+    /** Grows whenever the server is heard from. */
+    long reads() {
+        return reads;
     }
 
     long heldBytes() {
@@ -225,9 +235,18 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         if (dues.isQuiet()) {
             then.run();
         } else if (!dues.followLastQuery(then)) {
-            Wire.writeEmpty(out(), Frontend.SYNC);
-            expect(Frontend.SYNC, new Answer(), then, null);
+            sync(then);
         }
+    }
+
+    /** Runs nothing, and starts the server's limit on an idle transaction anew. */
+    void keepAlive() {
+        sync(() -> {});
+    }
+
+    private void sync(Runnable then) {
+        Wire.writeEmpty(out(), Frontend.SYNC);
+        expect(Frontend.SYNC, new Answer(), then, null);
     }
 
     /** Nobody hears of what is under way. */
@@ -331,6 +350,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        reads++;
         reader.add((ByteBuf) message);
         loop.run(() -> {
             Part part;

@@ -79,6 +79,20 @@ class HolderTest extends PortFixture {
     }
 
     @Test
+    void theServerHearsFromAHolderWhoseLandingIsLate() throws Exception {
+        try (RawClient client = client().send(query(WRITE))) {
+            CompletableFuture<Object> landing = router.awaitHeld("land");
+            await(() -> !store.texts("""
+                    SELECT pid FROM pg_stat_activity WHERE datname = current_database()
+                      AND state = 'idle in transaction' AND state_change > query_start + interval '1.5 s'""").isEmpty());
+
+            landing.complete(Optional.empty());
+            assertThat(client.read()).isEqualTo("C:INSERT 0 1 Z:I");
+        }
+        assertThat(store.ids()).containsExactly("1");
+    }
+
+    @Test
     void withNoDecisionAPreparedOneIsLeftToTheResolver() throws Exception {
         router.prepares = true;
         router.hold("decide");

@@ -1,0 +1,119 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Part;
+import dev.switchback.router.sql.StoreSearch.Found;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees a session from a server that has vanished and been replaced, which closes no socket. Each readmit changes the routes. If the
+ * server has said nothing since then and keeps the session waiting, another login asks which run the address leads to now. A server
+ * that is only slow gives the same one, and keeps its session.
+ */
+final class RunCheck {
+    private static final Duration SILENCE = Duration.ofSeconds(1);
+
+    /** @param startedAt empty if no server has said */
+    record Question(long askedNanos, CompletableFuture<Optional<String>> startedAt) {}
+
+    private record Doubt(Found seat, long reads, long sinceNanos) {
+        boolean stands() {
+            return seat.server().isConnected() && seat.server().reads() == reads;
+        }
+    }
+
+    private final Loop loop;
+    private final StoreLogin login;
+    private @Nullable Doubt doubt;
+    private boolean underWay;
+
+    RunCheck(Loop loop, StoreLogin login) {
+        this.loop = loop;
+        this.login = login;
+    }
+
+    void routesChanged(@Nullable Found seat) {
+        doubt = seat == null || seat.startedAt().isEmpty()
+                ? null
+                : new Doubt(seat, seat.server().reads(), System.nanoTime());
+    }
+
+    /** After each of the session's events. */
+    void look() {
+        Doubt held = doubt;
+        if (held != null && !held.stands()) {
+            doubt = null;
+        } else if (held != null && !underWay && held.seat().server().owesReply()) {
+            underWay = true;
+            var _ = loop.after(SILENCE, () -> check(held));
+        }
+    }
+
+    private void check(Doubt held) {
+        if (!held.stands()) {
+            underWay = false;
+            return;
+        }
+        Question question = questionFor(held.seat().store());
+        var _ = question.startedAt()
+                .thenAccept(run -> loop.soon(() -> {
+                    underWay = false;
+                    // An earlier question may have been answered by an earlier run than the session's.
+                    if (run.isEmpty() || question.askedNanos() - held.sinceNanos() < 0 || !held.stands()) {
+                        return;
+                    }
+                    if (!run.get().equals(held.seat().startedAt())) {
+                        held.seat().server().cut(Upstream.Loss.SILENT);
+                    } else if (held.equals(doubt)) {
+                        doubt = null;
+                    }
+                }));
+    }
+
+    private Question questionFor(Destination store) {
+        Map<Destination.Server, Question> shared = login.endpoints().questions();
+        Question own = new Question(System.nanoTime(), new CompletableFuture<>());
+        Question earlier = shared.putIfAbsent(store.server(), own);
+        if (earlier != null) {
+            return earlier;
+        }
+        var _ = own.startedAt()
+                .completeOnTimeout(Optional.empty(), StoreSearch.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenRun(() -> shared.remove(store.server(), own));
+        Asking asking = new Asking(loop, own.startedAt());
+        try {
+            login.connect(store, asking, asking::ask, asking::failed);
+        } catch (SqlRefusal refusal) {
+            asking.failed(PortErrors.of(refusal));
+        }
+        return own;
+    }
+
+    private record Asking(Loop loop, CompletableFuture<Optional<String>> startedAt) implements Upstream.Listener {
+        void ask(Upstream server) {
+            Answer answer = server.run(StoreSearch.STARTED_AT);
+            server.whenQuiet(
+                    () -> startedAt.complete(answer.succeeded() ? Optional.of(answer.text()) : Optional.empty()));
+            server.flush();
+            var _ = startedAt.thenRun(() -> loop.soon(server::drop));
+        }
+
+        @Override
+        public void replied(Part reply) {}
+
+        @Override
+        public void failed(Diagnostic error) {
+            startedAt.complete(Optional.empty());
+        }
+
+        @Override
+        public void lost(Upstream server, Upstream.Loss loss) {
+            startedAt.complete(Optional.empty());
+        }
+    }
+}
