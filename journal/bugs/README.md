@@ -268,6 +268,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A lifted detach lost writes with one copy, and did not say so](../trials-of-restores.md) | fixed |
 |  | [After `verify`, `status` no longer named the sessions that held up a handoff](verify-hid-who-held-a-handoff.md) | fixed |
 |  | [A paused router's open transaction held up a handoff for ever](paused-router-held-a-handoff.md) | fixed |
+|  | [A silent router's transactions kept their locks while no step waited](silent-router-kept-locks.md) | fixed |
 |  | [A commit that had lost its holder read as absent, and was then applied](orphaned-commit-read-as-absent.md) | fixed |
 |  | [A refusal by OpenSearch was taken for an outage](refusal-taken-for-outage.md) | fixed |
 |  | [A backup made a move's writes dearer, and held up its start](a-backup-slowed-a-move.md) | fixed |

@@ -28,7 +28,7 @@ class PortClusterTest extends RouterFixture {
 
         try (NodeServer server = new NodeServer(config, 1)) {
             PortCluster cluster =
-                    new PortCluster(server, config, routes, limits(LONG, SHORT, LONG, Duration.ofSeconds(2)));
+                    new PortCluster(server, config, routes, limits(LONG, SHORT, LONG, Duration.ofSeconds(16)));
 
             assertThatThrownBy(cluster.ask(new PortRequest("people", 0, stamps, landing))::join)
                     .hasMessageContainingAll("may or may not have been applied", "is not answering");

@@ -19,6 +19,10 @@ final class StoreLogin {
     /** A host that has lost power takes the whole of a login's time to fail. */
     private static final Duration BEFORE_LATER_HOSTS = Duration.ofSeconds(1);
 
+    /** The server ends the sessions of a machine that has been silent for 40 s. That of a slow or paused router still answers. */
+    private static final Map<String, String> KEEPALIVES =
+            Map.of("tcp_keepalives_idle", "10", "tcp_keepalives_interval", "5", "tcp_keepalives_count", "6");
+
     private final Loop loop;
     private final SessionMemory memory;
     private final Endpoints endpoints;
@@ -48,6 +52,7 @@ final class StoreLogin {
         Map<String, String> parameters = new LinkedHashMap<>(credentials.parameters());
         parameters.keySet().removeIf(name -> name.startsWith("switchback."));
         parameters.put("database", Wire.encoded(store.server().database()));
+        KEEPALIVES.forEach(parameters::putIfAbsent);
         // Given at login, these outlast DISCARD ALL.
         parameters.put("switchback.port", "on");
         parameters.put("switchback.dataset", Wire.encoded(dataset));

@@ -42,6 +42,15 @@ class LoginTest extends PortFixture {
     }
 
     @Test
+    void theServerAsksAfterTheRoutersMachineAlsoAfterAReset() {
+        try (RawClient client = client()) {
+            client.ask("DISCARD ALL");
+
+            assertThat(client.ask("SHOW tcp_keepalives_idle")).contains("D:10 ");
+        }
+    }
+
+    @Test
     void theStoreJudgesThePassword() {
         assertRefused(port, "wrong", "");
         assertThat(port.sessions()).isEmpty();

@@ -81,6 +81,20 @@ class GateTest {
     }
 
     @Test
+    void withNoStepAnUnclaimedTransactionThatSomebodyWaitsForIsEnded() throws Exception {
+        try (MoveRig rig = new MoveRig(SCHEMA + "; GRANT ALL ON people TO clerk", PEOPLE).start();
+                PortSession inTheWay = new PortSession(rig.old.connectClerk(), "main", Fixtures.DATASET);
+                PortSession waiting = new PortSession(rig.old, "main")) {
+            rig.driver.endSessionsUnlessClaimed(asked -> asked);
+            inTheWay.begin().run("UPDATE people SET n = 1 WHERE id = 1");
+
+            waiting.begin().run("SET lock_timeout = '2min'; UPDATE people SET n = n + 2 WHERE id = 1; COMMIT");
+
+            assertThat(rig.old.texts("SELECT n FROM people WHERE id = 1")).containsExactly("2");
+        }
+    }
+
+    @Test
     void enteringNamesTheUsersTypesAndNeitherTablesNorOurs() throws SQLException {
         try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt()) {
             String types = rig.database

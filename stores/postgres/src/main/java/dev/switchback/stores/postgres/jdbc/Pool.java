@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Properties;
 import org.postgresql.util.PSQLState;
 
@@ -66,9 +67,10 @@ final class Pool implements AutoCloseable {
     }
 
     /** A new one that logs in as the pool's do, and is none of them. */
-    Connection connectionApart() throws SQLException {
+    Connection connectionApart(Map<String, String> butFor) throws SQLException {
         Properties properties = new Properties();
         properties.putAll(config.getDataSourceProperties());
+        properties.putAll(butFor);
         if (config.getUsername() != null) {
             properties.setProperty("user", config.getUsername());
         }

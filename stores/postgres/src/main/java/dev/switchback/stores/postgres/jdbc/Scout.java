@@ -4,6 +4,7 @@ import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,12 @@ public final class Scout implements AutoCloseable {
         this.login = login;
         this.connections = connections;
         this.logins = new Semaphore(severalHosts ? LOGINS_WITH_SEVERAL_HOSTS : 1);
+    }
+
+    /** A paused host takes the connection. When its TLS has timed out the driver tries it without, for as long as any reply may take. */
+    static Scout of(Pool pool, Connections connections, boolean severalHosts) {
+        Map<String, String> impatience = severalHosts ? Map.of("socketTimeout", "2") : Map.of();
+        return new Scout(() -> pool.connectionApart(impatience), connections, severalHosts);
     }
 
     public void watch() {

@@ -104,14 +104,11 @@ public final class Server implements AutoCloseable {
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
-        silentSessions = new SilentSessions(this::briefUnconfirmed);
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
+        silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
         reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
-        scout = new Scout(
-                foreground::connectionApart,
-                connections,
-                ShardUrl.parse(url).hosts().contains(","));
+        scout = Scout.of(foreground, connections, ShardUrl.parse(url).hosts().contains(","));
     }
 
     private Server(Server whole, CodeSwapGate codeSwapGate, @Nullable Place place) {
@@ -359,7 +356,7 @@ public final class Server implements AutoCloseable {
 
     /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
     private void knock(Pool pool) {
-        try (var _ = pool.connectionApart()) {
+        try (var _ = pool.connectionApart(Map.of())) {
             refusing.set(false);
         } catch (SQLException e) {
             if (isNoServer(e)) {
@@ -468,7 +465,8 @@ public final class Server implements AutoCloseable {
 
     /** To be called again and again, for as long as a step waits for these. */
     public void noteAwaited(List<LockHolder> holders) {
-        unclaimedSessions.noteAwaited(holders);
+        unclaimedSessions.noteAwaited(
+                holders.stream().map(LockHolder::transaction).toList());
     }
 
     @Override

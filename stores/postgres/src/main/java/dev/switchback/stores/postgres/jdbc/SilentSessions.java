@@ -27,10 +27,12 @@ final class SilentSessions implements AutoCloseable {
             new SqlTemplate().with("waiting", new SqlTemplate().render("jdbc/silent#waiting"));
 
     private final Supplier<Session> sessions;
+    private final UnclaimedSessions ofRouters;
     private final AtomicBoolean started = new AtomicBoolean();
     private final CountDownLatch closed = new CountDownLatch(1);
 
-    SilentSessions(Supplier<Session> sessions) {
+    SilentSessions(Supplier<Session> sessions, UnclaimedSessions ofRouters) {
+        this.ofRouters = ofRouters;
         this.sessions = sessions;
     }
 
@@ -68,6 +70,7 @@ final class SilentSessions implements AutoCloseable {
                     LOG.warn("ended a session that a silent agent had left in the middle of a statement");
                 }
             });
+            ofRouters.noteThoseInTheWay(session);
             return now;
         }
     }

@@ -1,7 +1,6 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.routing.PortBackends;
-import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -17,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the transactions that a paused or powerless router has left open, where a step waits for them. To the server they look like
+ * Ends the transactions that a paused or powerless router has left open, where somebody waits for them. To the server they look like
  * those of an application that is thinking, so only the routers can tell. A wrong guess costs a transaction that was not acknowledged.
  */
 final class UnclaimedSessions {
@@ -41,9 +40,14 @@ final class UnclaimedSessions {
         this.routers = routers;
     }
 
-    synchronized void noteAwaited(List<LockHolder> holders) {
-        holders.forEach(holder -> awaited.add(holder.transaction()));
-        if (!running) {
+    /** A step waits outside the lock queues, and says for whom. Everybody else is found there. */
+    void noteThoseInTheWay(Session session) {
+        noteAwaited(session.texts(SCOPE.render("jdbc/unclaimed#in_the_way")));
+    }
+
+    synchronized void noteAwaited(List<String> transactions) {
+        awaited.addAll(transactions);
+        if (!running && !awaited.isEmpty()) {
             running = true;
             Thread.ofVirtual().name("unclaimed-sessions").start(this::run);
         }
@@ -59,8 +63,12 @@ final class UnclaimedSessions {
             }
             try {
                 silences = look(transactions, silences);
+                if (!silences.isEmpty()) {
+                    // Whoever waited may have given up, and will be back.
+                    noteAwaited(List.of(transactions));
+                }
             } catch (StoreException e) {
-                LOG.warn("the port's sessions that a step waits for could not be seen to: {}", e.getMessage());
+                LOG.warn("the port's sessions that others wait for could not be seen to: {}", e.getMessage());
                 silences = Map.of();
             }
         }
