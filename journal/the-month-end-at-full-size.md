@@ -9,7 +9,7 @@ One machine carries a quarter of Quillmark's load at most, and cannot fall silen
 4. Does an extraction from 64 shards to one server work beside that split?
 5. Do the changes for silent agents and silent primaries, which came after those runs, shorten the outages?
 
-**Every target was missed, and the whole job did not end in any run.** No check found a violation. Each figure is from one run.
+**The targets for speed and latency were all missed, and the whole job did not end in any run.** No check found a violation. Each figure is from one run.
 
 ## The machines
 A shard had 703,000 employees and a virtual machine that it shared with its agent: 3 cores on 8 shards, and 4 on 64. One had a synchronous standby. Thirteen or fifteen
@@ -45,7 +45,7 @@ its streams waiting for each other to extend the table. Our reading is that chun
 | | Run 2, `8a5eda1f`: the split | Run 3, `499dceb8`: the split and the extraction |
 |---|---|---|
 | The median shard's write p99 before the start | 44 ms; one hot shard was already failing | 67 ms, partly in the warm-up |
-| Copied | 96% in 110 s, at up to 830,000 a second | 94% in about 140 s |
+| Copied | 96% in 110 s, at up to 830,000 a second | 94% in about 130 s |
 | Verified | Never: stopped at 400 s, with one shard left | 292 s, with the throttle off from 150 s |
 | The other shards' write p99 | 52 ms, after the first 120 s | 59 ms, in the first 150 s |
 | Failed requests until then | 281,833 in 380 s, all on two hot shards | 241,664, of which 59,006 with the throttle on, all on one hot shard |
@@ -79,3 +79,43 @@ A million leave requests moved to one server of 8 cores, beside 250 writes and a
 
 The new server was 65 to 86% busy, and had 1,959 sessions in 25 GB. It logged 11,367 lock timeouts, and every link reported a commit that the new store had lost and that was copied back from the old one.
 After cutover, in its best 20 s, the median write took 36 ms. The cause was not traced. Each agent keeps its own sessions and looks for itself, so the server's work grows with the links.
+
+## Run 4: the split again, with new code
+This is `3750f1d4`, whose agents have a collector that does not pause, with five further commits on silent agents, silent primaries and briefer tables for routers. One machine of routers was replaced during the warm-up.
+The seed is new, so no gain can be given to one change.
+
+| | |
+|---|---|
+| The median shard's write p99: before the start; in the first 150 s | 36 ms; 36 ms |
+| Copied | 96% in about 75 s, at up to 1.1 million a second |
+| Verified | **188 s,** with the throttle off from 150 s. For about the last 80 s only the hot shard was named as holding it up. |
+| Failed until then | 94,028, all on the hot shard; 59,744 with the throttle on. It went on failing 500 writes a second after the copy. |
+| The other 63 shards' write p99, in the first 150 s | 59 ms; 82 in the worst window |
+| Their longest wait through cutover, rollback and cutover | 150 ms, with no failure. In run 3 it was 793. |
+| Those commands returned in | 1.8, 1.5 and 1.8 s |
+| The check | 18.2 million requests and both layouts on all 64 shards passed, after the faults below. There was no contract. |
+
+## Faults at the peak
+They came after the cutover. Each machine was first cut off and then lost power, so that it sent no reset. Hot shards are left out. With no fault, the others' write p99 was 48 ms in run 3 and 94 in run 4.
+
+| | Run | Failed requests | Slowest: answered; failed | The others' write p99 |
+|---|---|---|---|---|
+| The leading controller | 3 | 0 | 282 ms | 37 ms |
+| | 4 | 0 | 333 ms | 91 |
+| An agent on a machine of its own | 3 | 331 writes | 767 ms; 8 s | 32 |
+| | 4 | 54 writes | 742 ms; 8 s | 31 |
+| A shard with its agent; its standby is promoted 2 s later | 4 | 6,586. **It served again about 9 s after the promotion.** | 10.7 s; 11 s | 27 |
+| A machine of 15 routers | 4 | 2,540 | 140 ms; 15 s | 45 |
+| Those routers start again, and get their whole load at once | 4 | 573 | 8.2 s; 7.9 s | 107, with theirs |
+| Both of those together | 3 | 2,926 | 8.7 s; 17 s | 767, with theirs |
+| 30 routers are cut off from the controllers for 16 s, across a cutover | 3 | 0. The command returned in 5.6 s. | 255 ms | 47 |
+
+The silent routers' 2,540 are one second of their traffic, which is how long the generator takes to pass them over. The agent's 54 are about 0.15 s of its writes, which is more than were in flight.
+Run 3's shard was readmitted 5 to 6 s after its promotion, but its requests were lost with their generator. In run 3 the leave requests, already slow, failed about 20 times a second while those routers were silent or cut off.
+
+## Not run
+A rebuild to its end, one under the default `acknowledge`, a search node's loss, and 50 million documents. With no finished rebuild, there is nothing to extrapolate to 500 million.
+
+## What we would do otherwise
+The rehearsal had the right load for each shard, but its hottest record got only about 180 writes a second, so it could not show the collapse at its real size. One shard, two agents and one record at
+1,200 writes a second should show it on one machine. That was not tried.
