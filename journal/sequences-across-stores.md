@@ -75,3 +75,5 @@ plans over an id that was inserted past its sequence.
 A run of pgbench's TPC-B through a group's cutover, rollback and contract met two faults. From cutover until contract `TRUNCATE ... RESTART IDENTITY` began at 536,870,912, the block's `START`.
 Before cutover a block with that statement failed after 6.5 s, four times in four, and pgbench was told that a commit was unconfirmed. The likely cause, not traced: each parcel reads every
 sequence, and so waits for that block's lock, while the block's next result waits for the parcel.
+
+[A patch](sequences-across-stores-refusal.patch) refuses `RESTART IDENTITY` before anything changes. Its store test passes, but it has not met a fleet, and is not applied.

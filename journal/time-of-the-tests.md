@@ -58,3 +58,4 @@ To find other tests that pass only by outrunning an agent, we ran every scenario
 None of the 364 failed for it. That samples each place, and does not try them all.
 
 A run that fails for no reason costs more than the minutes that it saves, so we went to five fleets and three lanes.
+Beside three runs of torture, at a load of up to 330, that took 34 minutes, and no test failed for the load.
