@@ -176,6 +176,8 @@ class ChannelTest extends RouterFixture {
         start(patient());
         leaveAWriteUnanswered();
         channels.silenceThoseOpen();
+        // Or it could answer a probe while it closes, and would rightly be sent the write.
+        agent.hung = true;
 
         Future<Integer> next = putOnTheSameLoop();
         await(() -> channels.ignored.get() > 0);
