@@ -144,19 +144,21 @@ public final class ClientLogin extends ByteToMessageDecoder {
     }
 
     private void askForPassword(ChannelHandlerContext context, String user) {
+        // SCRAM keeps the password secret, but not the rows that follow.
+        if (!Dialer.isPrivate(context.channel())) {
+            throw new WireException(
+                    SqlState.INVALID_AUTHORIZATION,
+                    "this port takes a login only inside TLS or on loopback; "
+                            + (tls == null ? "start the router with --tls-cert, and " : "")
+                            + "connect with sslmode=verify-full");
+        }
         Optional<String> known = host.passwordOf(user);
         if (known.isPresent()) {
             knownPassword = known.get();
             scram = new ScramVerifier(user, knownPassword, channelBinding(context));
             ask(context, Backend.SASL, String.join("\0", scram.mechanisms()) + "\0\0");
-        } else if (Dialer.isPrivate(context.channel())) {
-            ask(context, Backend.CLEAR_PASSWORD, "");
         } else {
-            throw new WireException(
-                    SqlState.INVALID_AUTHORIZATION,
-                    "this port takes a password only inside TLS or on loopback; "
-                            + (tls == null ? "start the router with --tls-cert, and " : "")
-                            + "connect with sslmode=verify-full");
+            ask(context, Backend.CLEAR_PASSWORD, "");
         }
     }
 

@@ -94,6 +94,13 @@ public final class Dialer {
     }
 
     private void connect(List<InetAddress> addresses) {
+        if (endpoint.onlyOnLoopback() && !addresses.stream().allMatch(InetAddress::isLoopbackAddress)) {
+            opened.tryFailure(new WireException(
+                    SqlState.INVALID_AUTHORIZATION,
+                    "the store is not on loopback, and its URL names no sslmode, so nothing would check who is given the password;"
+                            + " add one with `readdress`, or set PGSSLMODE for this router as for the agents"));
+            return;
+        }
         var _ = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)

@@ -87,7 +87,7 @@ class ClientLoginTest implements ClientLogin.Host {
     void elsewhereItIsNotEvenAskedForWithoutTls() {
         assertThat(say(from("192.0.2.1"), STARTUP)).isEqualTo("E:28000 closed");
         assertThat(say(from("192.0.2.1"), out -> Frontend.startup(out, Map.of("user", "listed"))))
-                .isEqualTo("R:10");
+                .isEqualTo("E:28000 closed");
     }
 
     @Test

@@ -35,7 +35,7 @@ class ServerLoginTest {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             login = ServerLogin.to(
                     loops.next(),
-                    new Endpoint("127.0.0.1", listener.getLocalPort(), tls, needsTls),
+                    new Endpoint("127.0.0.1", listener.getLocalPort(), tls, needsTls, true),
                     new Credentials(Map.of("user", "app"), "secret"));
             server = listener.accept();
             hear(0);

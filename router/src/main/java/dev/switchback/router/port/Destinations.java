@@ -61,7 +61,7 @@ final class Destinations {
         if (root.equals("system")) {
             return new Destination.Server(hosts, url.database(), "verify-full", "");
         }
-        String unnamed = Boolean.parseBoolean(settings.get("ssl")) ? "verify-full" : "prefer";
+        String unnamed = Boolean.parseBoolean(settings.get("ssl")) ? "verify-full" : "";
         String mode = settings.getOrDefault("sslmode", environment.getOrDefault("PGSSLMODE", unnamed))
                 .toLowerCase(Locale.ROOT);
         return new Destination.Server(

@@ -16,7 +16,7 @@ public record Destination(String name, Server server, String enterSql, Map<Integ
      * A session keeps its connection for as long as this stays equal.
      *
      * @param hosts tried in order, until one takes writes
-     * @param sslMode as libpq knows it
+     * @param sslMode as libpq knows it, or empty if nobody chose one
      * @param rootCertificate a PEM file on the router's machine, or empty for Java's own authorities
      */
     public record Server(List<Host> hosts, String database, String sslMode, String rootCertificate) {}

@@ -10,11 +10,14 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 
 /** Turns a store's address into servers to connect to, with the TLS that libpq gives its {@code sslmode}. */
 final class Endpoints {
+    private static final Set<String> MODES = Set.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
+
     private record Checks(boolean ofAuthority, boolean ofName, String rootCertificate) {}
 
     private final Map<Checks, SslContext> contexts = new ConcurrentHashMap<>();
@@ -32,7 +35,7 @@ final class Endpoints {
         Checks checks = new Checks(mode.startsWith("verify"), mode.equals("verify-full"), server.rootCertificate());
         SslContext tls = mode.equals("disable") ? null : contexts.computeIfAbsent(checks, Endpoints::context);
         return server.hosts().stream()
-                .map(host -> new Endpoint(host.name(), host.port(), tls, needsTls))
+                .map(host -> new Endpoint(host.name(), host.port(), tls, needsTls, !MODES.contains(mode)))
                 .toList();
     }
 

@@ -57,7 +57,7 @@ class RoutedDatabasesTest {
     @Test
     void aShardBehindAPoolerIsReachedAtItsDirectAddress() {
         assertThat(databases.named("orders.1.wide").destination().server())
-                .isEqualTo(new Destination.Server(List.of(new Destination.Host("b", 5433)), "shop", "prefer", ""));
+                .isEqualTo(new Destination.Server(List.of(new Destination.Host("b", 5433)), "shop", "", ""));
     }
 
     @Test

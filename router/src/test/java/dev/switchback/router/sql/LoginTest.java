@@ -138,4 +138,19 @@ class LoginTest extends PortFixture {
         }
         assertThat(router.calls).contains("cancel for " + router.ownNumber());
     }
+
+    /** The wildcard address leads to the test's own server, and is not a loopback address. */
+    @Test
+    void withNoSslModeOnlyAStoreOnLoopbackIsGivenThePassword() throws SQLException {
+        router.route(withNoSslMode(store.at("localhost")));
+        jdbc(port, "").close();
+
+        router.route(withNoSslMode(store.at("0.0.0.0")));
+        assertThatThrownBy(() -> jdbc(port, "").close()).hasMessageContaining("set PGSSLMODE for this router");
+    }
+
+    private Destination withNoSslMode(Destination usual) {
+        Destination.Server server = new Destination.Server(usual.server().hosts(), store.name, "", "");
+        return new Destination(usual.name(), server, usual.enterSql(), Map.of());
+    }
 }

@@ -52,7 +52,7 @@ final class RawClient extends ChannelInboundHandlerAdapter implements AutoClosea
     }
 
     private static Endpoint endpoint(int port) {
-        return new Endpoint("127.0.0.1", port, null, false);
+        return new Endpoint("127.0.0.1", port, null, false, true);
     }
 
     static Consumer<ByteBuf> query(String sql) {
