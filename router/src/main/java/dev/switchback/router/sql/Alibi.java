@@ -1,7 +1,6 @@
 package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
-import dev.switchback.router.sql.Upstream.Slot;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,7 +29,6 @@ final class Alibi {
         }
         String wrote = "pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
         return transaction.server.run(
-                Slot.WROTE,
                 "SELECT " + wrote + ", CASE WHEN " + wrote + " OR $1::pg_catalog.text::pg_catalog.bool THEN "
                         + sql.metTable() + " END",
                 String.valueOf(transaction.isWatched || transaction.mayHaveWritten || transaction.changesSession));
@@ -53,8 +51,8 @@ final class Alibi {
 
     /** Clears an open transaction if it can. */
     static void ofTables(Transaction transaction, Runnable then) {
-        Answer met = transaction.server.run(
-                Slot.UNSETTLED, "SELECT " + transaction.entry.alibis().metTable());
+        Answer met =
+                transaction.server.run("SELECT " + transaction.entry.alibis().metTable());
         clearUnless(met, transaction, then);
     }
 

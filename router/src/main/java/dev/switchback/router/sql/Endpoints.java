@@ -16,7 +16,8 @@ import javax.net.ssl.SSLException;
 
 /** Turns a store's address into servers to connect to, with the TLS that libpq gives its {@code sslmode}. */
 final class Endpoints {
-    private static final Set<String> MODES = Set.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
+    private static final Set<String> MODES =
+            Set.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
 
     private record Checks(boolean ofAuthority, boolean ofName, String rootCertificate) {}
 

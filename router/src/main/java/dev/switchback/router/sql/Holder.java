@@ -3,7 +3,6 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Transaction.Stage;
-import dev.switchback.router.sql.Upstream.Slot;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +41,8 @@ final class Holder {
     void commit() {
         transaction.isHeld = true;
         // The port says this itself, so that the triggers run as the client's role.
-        Answer fired = ending.withNotices(server.run(Slot.CONSTRAINTS, FIRE_DEFERRED));
-        Answer seal = server.run(Slot.SEAL, transaction.entry.sealSql(), transaction.entry.sealPass());
+        Answer fired = ending.withNotices(server.run(FIRE_DEFERRED));
+        Answer seal = server.run(transaction.entry.sealSql(), transaction.entry.sealPass());
         ending.afterStatements(() -> {
             Diagnostic violation = fired.failure();
             Diagnostic refusal = seal.failure();
@@ -133,7 +132,7 @@ final class Holder {
         if (name != null) {
             finished = server.run(verb + " PREPARED '" + name + "'");
         } else if (refusal.isEmpty()) {
-            finished = ending.withNotices(server.run(Slot.COMMIT, verb));
+            finished = ending.withNotices(server.run(verb));
         } else {
             // It has a Sync of its own, so that the rollback runs even if it fails.
             server.run(sealed.unsealSql());

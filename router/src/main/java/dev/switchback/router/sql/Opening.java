@@ -2,7 +2,6 @@ package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Statement.Kind;
-import dev.switchback.router.sql.Upstream.Slot;
 import java.util.function.Consumer;
 
 /**
@@ -14,9 +13,9 @@ final class Opening {
 
     /** In a transaction of its own, so that the client's takes its snapshot later, and holds up no step meanwhile. */
     static void outwaitOrphans(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
-        server.run(Slot.BEGIN_APART, "BEGIN ISOLATION LEVEL READ COMMITTED").onFailure(failed);
-        server.run(Slot.ORPHANS, entry.outwaitOrphansSql()).onFailure(failed);
-        server.run(Slot.COMMIT, TransactionEnd.COMMIT).onFailure(failed);
+        server.run("BEGIN ISOLATION LEVEL READ COMMITTED").onFailure(failed);
+        server.run(entry.outwaitOrphansSql()).onFailure(failed);
+        server.run(TransactionEnd.COMMIT).onFailure(failed);
     }
 
     static void send(Block block, Kind first, Transaction transaction, Consumer<Diagnostic> failed) {
@@ -27,7 +26,7 @@ final class Opening {
         // With no move its reads wait for nothing, so it must have that snapshot before one can start.
         boolean letsGo = block.readsOneSnapshot()
                 && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && first != Kind.SETUP));
-        server.run(Slot.BEGIN, transaction.isWatched ? Alibi.BEGIN_WATCHED : block.beginSql())
+        server.run(transaction.isWatched ? Alibi.BEGIN_WATCHED : block.beginSql())
                 .onFailure(failed);
         if (transaction.isWatched) {
             Alibi.preferIndexes(server, failed);
@@ -35,14 +34,13 @@ final class Opening {
         if (letsGo) {
             server.run("SAVEPOINT switchback").onFailure(failed);
         }
-        server.run(Slot.GATE, "LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
+        server.run("LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
         if (entry.latch() != null) {
             // Like LOCK, this takes no snapshot.
-            server.run(Slot.LATCH, "SET CONSTRAINTS " + entry.latch() + " IMMEDIATE")
-                    .onFailure(failed);
+            server.run("SET CONSTRAINTS " + entry.latch() + " IMMEDIATE").onFailure(failed);
         }
         if (entry.mode() == Entry.Mode.NEW) {
-            server.run(Slot.AT_GATE, "SET LOCAL switchback.at_gate = on").onFailure(failed);
+            server.run("SET LOCAL switchback.at_gate = on").onFailure(failed);
         }
         if (letsGo && entry.mode() == Entry.Mode.ALONE) {
             server.run("SELECT").onFailure(failed);

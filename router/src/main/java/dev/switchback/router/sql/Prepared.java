@@ -120,9 +120,7 @@ final class Prepared {
             }
             default -> {
                 statement.executes().forEach(name -> bring(name, server));
-                if (statement.deallocates().contains(Statement.ALL)) {
-                    server.forgetOwnStatements();
-                } else {
+                if (!statement.deallocates().contains(Statement.ALL)) {
                     statement.deallocates().forEach(name -> bring(name, server));
                 }
             }

@@ -60,7 +60,6 @@ final class Spare {
         server.setServing(false);
         server.setReading(true);
         server.run("DISCARD ALL").onFailure(_ -> server.cut(Upstream.Loss.SILENT));
-        server.forgetOwnStatements();
         server.whenQuiet(() -> {});
         server.flush();
     }

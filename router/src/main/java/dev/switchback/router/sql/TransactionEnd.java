@@ -4,7 +4,6 @@ import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Transaction.Stage;
-import dev.switchback.router.sql.Upstream.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -169,7 +168,7 @@ final class TransactionEnd {
         }
         String before = transaction.entry.beforeCommitSql(inBlock);
         if (before != null) {
-            writer = server.run(Slot.BEFORE_COMMIT, before);
+            writer = server.run(before);
             steps.add(writer);
         }
         end(COMMIT, steps);
@@ -181,7 +180,7 @@ final class TransactionEnd {
 
     private void end(String verb, List<Answer> steps) {
         transaction.stage = verb.equals(COMMIT) ? Stage.COMMITTING : Stage.OPEN;
-        Answer ended = withNotices(server.run(verb.equals(COMMIT) ? Slot.COMMIT : Slot.OTHER, verb));
+        Answer ended = withNotices(server.run(verb));
         steps.add(ended);
         Answer unsettled = transaction.notes.isEmpty() || verb.equals(ROLLBACK) ? askIfUnsettled() : null;
         server.whenQuiet(() -> {
@@ -215,7 +214,7 @@ final class TransactionEnd {
 
     private @Nullable Answer askIfUnsettled() {
         return transaction.mode() == Entry.Mode.OLD && transaction.hasRun
-                ? server.run(Slot.UNSETTLED, transaction.entry.unsettledSql())
+                ? server.run(transaction.entry.unsettledSql())
                 : null;
     }
 

@@ -5,7 +5,6 @@ import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
-import dev.switchback.router.sql.Upstream.Slot;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -127,10 +126,7 @@ final class Transactions {
         boolean mayAsk = kind == Kind.READ || (transaction.hasSnapshot && kind.mayTouchRows());
         if (mayAsk && !hasOutwaitedOrphans && !transaction.server.hasFailed()) {
             hasOutwaitedOrphans = true;
-            transaction
-                    .server
-                    .run(Slot.ORPHANS, transaction.entry.outwaitOrphansSql())
-                    .onFailure(host::report);
+            transaction.server.run(transaction.entry.outwaitOrphansSql()).onFailure(host::report);
         }
     }
 
@@ -154,8 +150,7 @@ final class Transactions {
     private void failedAtGate(Diagnostic error) {
         boolean isGone = error.is(SqlState.INVALID_SCHEMA_NAME)
                 || error.is(SqlState.UNDEFINED_TABLE)
-                || error.is(SqlState.UNDEFINED_OBJECT)
-                || error.is(SqlState.INVALID_SQL_STATEMENT_NAME);
+                || error.is(SqlState.UNDEFINED_OBJECT);
         if (!isGone || !startsOver(tries >= QUICK_TRIES)) {
             host.report(error);
         }
@@ -319,7 +314,7 @@ final class Transactions {
         Upstream server = transaction.server;
         // It takes a snapshot, which would come too early for a SET TRANSACTION.
         boolean mayAsk = transaction.mode() == Entry.Mode.OLD && transaction.showsRows && !replies.hasFailed();
-        Answer unsettled = mayAsk ? server.run(Slot.UNSETTLED, transaction.entry.unsettledSql()) : null;
+        Answer unsettled = mayAsk ? server.run(transaction.entry.unsettledSql()) : null;
         transaction.showsRows = false;
         server.whenQuiet(() -> {
             Diagnostic failure = unsettled == null ? null : unsettled.failure();

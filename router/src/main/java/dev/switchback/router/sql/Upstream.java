@@ -10,7 +10,6 @@ import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.MessageReader;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.ServerLogin;
-import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,7 +19,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,26 +30,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private static final int BYTES_PER_DUE = 48;
 
     /** Named, and never sent as a simple query, because either would drop the client's unnamed statement or portal. */
-    private static final String OWN = "switchback";
-
-    /** The port's statements that come with most transactions, and so stay prepared. */
-    enum Slot {
-        BEGIN_APART,
-        ORPHANS,
-        BEGIN,
-        GATE,
-        LATCH,
-        AT_GATE,
-        UNSETTLED,
-        CONSTRAINTS,
-        SEAL,
-        BEFORE_COMMIT,
-        WROTE,
-        COMMIT,
-        OTHER;
-
-        private final String statement = OWN + "_" + name();
-    }
+    private static final String OWN = "switchback's own";
 
     interface Listener {
         /** A reply to the client's, or a notification. */
@@ -79,7 +58,6 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private final long cancelKey;
     private final MessageReader reader = new MessageReader(this::streams);
     private final Dues dues = new Dues();
-    private final Map<Slot, String> prepared = new EnumMap<>(Slot.class);
     private Map<String, String> parameters;
     private @Nullable ByteBuf out;
     private @Nullable Future<?> cancelling;
@@ -175,42 +153,32 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         expect(Frontend.CLOSE, new Answer(), null, null);
     }
 
+    /**
+     * The client shares the names of statements and portals, and can replace any, also from a function. So each of the
+     * port's lasts for one run, and nothing of the client's comes between its Parse and its Bind.
+     */
     Answer run(String sql, String... values) {
-        return run(Slot.OTHER, sql, values);
-    }
-
-    Answer run(Slot slot, String sql, String... values) {
-        Answer answer = new Answer();
-        ByteBuf messages = out();
-        if (!sql.equals(prepared.put(slot, sql))) {
-            closeStatement(slot.statement);
-            Frontend.parse(messages, slot.statement, sql);
-            expect(Frontend.PARSE, answer, null, () -> prepared.remove(slot));
-        }
         List<byte[]> bound = new ArrayList<>(values.length);
         for (String value : values) {
             bound.add(value.getBytes(ISO_8859_1));
         }
-        closePortal();
-        Frontend.bind(messages, OWN, slot.statement, bound);
-        Frontend.execute(messages, OWN);
+        // One that failed has left its statement behind.
+        closeOwn();
+        Answer answer = new Answer();
+        Frontend.parse(out(), OWN, sql);
+        expect(Frontend.PARSE, answer, null, null);
+        Frontend.bind(out(), OWN, OWN, bound);
         expect(Frontend.BIND, answer, null, null);
+        Frontend.execute(out(), OWN);
         expect(Frontend.EXECUTE, answer, null, null);
-        if (slot == Slot.UNSETTLED) {
-            // The client's transaction goes on, and an open portal would keep a snapshot.
-            closePortal();
-        }
+        closeOwn();
         return answer;
     }
 
-    private void closePortal() {
+    private void closeOwn() {
         Frontend.close(out(), Frontend.PORTAL, OWN);
         expect(Frontend.CLOSE, new Answer(), null, null);
-    }
-
-    /** The client is about to drop all prepared statements. */
-    void forgetOwnStatements() {
-        prepared.clear();
+        closeStatement(OWN);
     }
 
     /** Fails the transaction, as an error of the client's would. */
@@ -401,10 +369,6 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         if (error.isFatal() || dues.size() == 0) {
             cut(new Loss(error, dues.isAtClients()));
             return;
-        }
-        // A function can drop the port's statements with nothing in the client's SQL to show it.
-        if (error.is(SqlState.INVALID_SQL_STATEMENT_NAME)) {
-            forgetOwnStatements();
         }
         if (dues.failed(error)) {
             listener.failed(error);
