@@ -21,6 +21,8 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             // One step a line, in the order in which they run.
             "shard_2_gathered", "shard_2_direct_writers", "shard_2_unvalidated");
 
+    private static final List<String> TO_SHARD_3 = List.of();
+
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.
             "move_2_gathered",
@@ -32,12 +34,14 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             "move_2_loans",
             "move_2_refreshes");
 
+    private static final List<String> TO_MOVE_3 = List.of();
+
     public static StoredSchema ofShard(Names names) {
-        return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2));
+        return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3));
     }
 
     public static StoredSchema ofMove(Names names) {
-        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2));
+        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3));
     }
 
     public int currentFormat() {
