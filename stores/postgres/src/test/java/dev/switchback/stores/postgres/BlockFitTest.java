@@ -54,4 +54,61 @@ class BlockFitTest {
             rig.expand();
         }
     }
+
+    @Test
+    void aGroupsTablesBoundOnlyTheSequencesThatTheyReferTo() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE accounts (id bigserial PRIMARY KEY); CREATE TABLE countries (id smallint PRIMARY KEY);
+                CREATE TABLE years (id int PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE recent PARTITION OF years FOR VALUES FROM (0) TO (3000);
+                CREATE TABLE shops (id bigserial PRIMARY KEY); CREATE TABLE tills (shop smallint REFERENCES shops)""")) {
+            assertThat(rig.start().old.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9"))
+                    .containsExactly("shops_id_seq");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 10, 2", "3, 10, 2", "1, 50, 4", "2, 2, 3"})
+    void eachNewShardDrawsTheIdsThatBelongOnIt(int oldShards, int increment, int newShards) throws SQLException {
+        ObjectNode spec = resharding(oldShards, increment, 1, newShards, "modulo");
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            rig.expand();
+            for (int shard = 0; shard < newShards; shard++) {
+                assertThat(rig.next
+                                .get(shard)
+                                .texts("INSERT INTO things SELECT FROM generate_series(1, 5) RETURNING id % "
+                                        + newShards))
+                        .containsOnly(String.valueOf(shard));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1, hash", "2, 2, 1, hash", "2, 2, 1, ranges", "2, 1, 1000000, ranges"})
+    void whereNoBlockCanDoSoTheOwnerMustSayThatNoneIsNeeded(int oldShards, int increment, int apart, String rule)
+            throws SQLException {
+        ObjectNode spec = resharding(oldShards, increment, apart, 2, rule);
+        try (PlanningRig rig = new PlanningRig(apart > 1 ? spec.put("bound", apart) : spec)) {
+            assertThatThrownBy(rig::plan).hasMessageContaining("things_id_seq");
+
+            for (Database shard : rig.old) {
+                shard.alter("COMMENT ON SEQUENCE things_id_seq IS 'switchback: any shard will do'");
+            }
+            rig.plan();
+        }
+    }
+
+    /** The old shards' sequences start that far {@code apart}. */
+    private static ObjectNode resharding(int oldShards, int increment, int apart, int newShards, String rule) {
+        ObjectNode spec = (ObjectNode)
+                Json.MAPPER.readTree("""
+                {"dataset": {"things": ["id"]}, "schema": "CREATE TABLE things (id bigserial PRIMARY KEY);",
+                 "old_shards": %d, "new_shards": %d, "placement": {"column": "id", "rule": "%s", "bounds": [%s]}}""".formatted(oldShards, newShards, rule, rule.equals("ranges") ? "1000000" : ""));
+        for (int shard = 0; shard < oldShards; shard++) {
+            spec.withArray("on_shard")
+                    .add("ALTER SEQUENCE things_id_seq INCREMENT %d RESTART %d"
+                            .formatted(increment, 60 + shard * apart));
+        }
+        return spec;
+    }
 }

@@ -1,11 +1,15 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that the new store's copy of a sequence gives out. They lie above all that the old store may give out,
@@ -30,10 +34,10 @@ public record SequenceBlock(
 
     /** From the sequence's state on each old shard. It adds a refusal, and is empty, if no block is safe.
      *
-     * @param inRanges its values place the records, by ranges
+     * @param placing the old slicing, towards the new one, if its values place the records
      */
     public static Optional<SequenceBlock> above(
-            List<SequenceState> states, int newShards, boolean inRanges, Refusals refusals) {
+            List<SequenceState> states, int newShards, @Nullable Slicing placing, Refusals refusals) {
         String name = states.getFirst().name();
         SequenceState.Options first = states.getFirst().options();
         List<SequenceState.Options> all =
@@ -58,6 +62,10 @@ public record SequenceBlock(
         long gap = gap(top, limit);
         boolean interleaved = first.increment() == states.size();
         long step = interleaved ? 1 : first.increment();
+        if (placing != null && Objects.requireNonNull(placing.target()).rule() == Placement.Rule.MODULO) {
+            // Each shard's values then have its number as their remainder, and still lie an increment apart.
+            step += Math.floorMod(1 - step, newShards);
+        }
         if (Math.min(gap, (limit - taken) / 4) / first.increment() / newShards < FEWEST_VALUES) {
             refusals.add(
                     "unsupported_sequence",
@@ -87,7 +95,7 @@ public record SequenceBlock(
                 step,
                 newShards,
                 interleaved,
-                inRanges
+                placing != null && placing.rule() == Placement.Rule.RANGES
                         ? new MoveSchema.Sequence(name, highestPosition(states), limit, false, start)
                         : new MoveSchema.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,14 @@ import org.jspecify.annotations.Nullable;
  * @param widths of the columns that it feeds, and of those that refer to them
  * @param feeds the columns that take its values as they are
  */
-public record SequenceState(String name, Options options, Span span, long taken, List<Width> widths, List<Draw> feeds) {
+public record SequenceState(
+        String name,
+        Options options,
+        Span span,
+        long taken,
+        List<Width> widths,
+        List<Draw> feeds,
+        @Nullable String comment) {
     /** The most that a column can take. One that is not {@code fed} only refers to the values, and may have been outgrown. */
     record Width(String label, long holds, boolean fed) {}
 
@@ -86,7 +94,14 @@ public record SequenceState(String name, Options options, Span span, long taken,
                 span,
                 skip.map(Skips.Skip::given).orElse(0L),
                 widths(session, feeds, old),
-                feeds);
+                feeds,
+                session.texts("SELECT obj_description(to_regclass(?), 'pg_class')", name)
+                        .getFirst());
+    }
+
+    /** Its present value, and those that follow it. */
+    public LongStream values() {
+        return LongStream.iterate(span.last(), value -> value + options.increment());
     }
 
     /** What it gives out next, or would if its columns held nothing higher. */
@@ -101,8 +116,11 @@ public record SequenceState(String name, Options options, Span span, long taken,
             return withHolds().with("holders", new SqlTemplate().render("plan/survey#holders"));
         }
 
-        /** A record key refers to the old root's, with or without a foreign key. */
+        /** A record key refers to the old root's, with or without a foreign key. A group has no root. */
         public static List<Holder> amongKeys(List<Draw> feeds, Mapping old, Map<String, List<String>> recordKeys) {
+            if (old.layout().holdsAGroup()) {
+                return List.of();
+            }
             List<Holder> holders = new ArrayList<>();
             for (Draw feed : feeds) {
                 int part = feed.table().equals(old.root().name())

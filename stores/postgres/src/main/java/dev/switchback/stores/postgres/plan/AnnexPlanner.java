@@ -143,7 +143,7 @@ final class AnnexPlanner {
                 new Remarks());
         List<SequenceBlock> blocks = origin.sequences().stream()
                 .filter(sequence -> !tables.isEmpty() && !known.sequenceNames().contains(sequence.name()))
-                .flatMap(sequence -> SequenceBlock.above(List.of(sequence), 1, false, refusals).stream())
+                .flatMap(sequence -> SequenceBlock.above(List.of(sequence), 1, null, refusals).stream())
                 .toList();
         refusals.throwIfAny();
         return blocks;

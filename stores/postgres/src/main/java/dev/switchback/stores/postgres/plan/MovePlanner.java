@@ -36,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,10 +101,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
                         origins.stream().map(each -> each.sequences().get(i)).toList())
-                .flatMap(states ->
-                        SequenceBlock.above(
-                                states, slicing.shards(), placesByRanges(origin, states.getFirst()), refusals)
-                                .stream())
+                .flatMap(states -> blockAbove(states, origin, slicing, refusals).stream())
                 .toList();
         // The rehearsal would ask this too, but only once the rest had been mended.
         refusals.throwIfAnyWith(() -> inspector.onEveryShard(
@@ -186,13 +184,14 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                                         .orElse(null)));
     }
 
-    private boolean placesByRanges(Origin origin, SequenceState sequence) {
-        Slicing old = request.slicing();
-        return old.rule() == Placement.Rule.RANGES
-                && origin.mapping().tables().stream()
-                        .anyMatch(table -> sequence.feeds().stream()
-                                .anyMatch(draw -> draw.table().equals(table.name())
-                                        && draw.column().equals(table.key().get(old.column()))));
+    private Optional<SequenceBlock> blockAbove(
+            List<SequenceState> states, Origin origin, Slicing next, Refusals refusals) {
+        DrawnPlacement drawn = new DrawnPlacement(request.slicing(), next, states);
+        if (!drawn.placesRecordsOf(origin.mapping())) {
+            return SequenceBlock.above(states, next.shards(), null, refusals);
+        }
+        drawn.requireOwnIds(refusals);
+        return SequenceBlock.above(states, next.shards(), request.slicing().towards(next), refusals);
     }
 
     private Slicing newSlicing() {

@@ -236,7 +236,10 @@ record Origin(
                 || cargo.objects().stream().anyMatch(each -> each.identity().equals(name));
         SequenceUses uses = new SequenceUses(session, new Refusals());
         uses.requireRoomEverywhere(states, moves);
-        uses.requireStaying(old.root().table().schema(), moves);
+        old.roots().stream()
+                .map(root -> root.table().schema())
+                .distinct()
+                .forEach(schema -> uses.requireStaying(schema, moves));
         uses.refusals().throwIfAny();
         return states;
     }
