@@ -63,6 +63,10 @@ public record Diagnostic(Map<Character, String> fields) {
         return isFatal() ? this : with(SHOWN_SEVERITY, "FATAL").with(SEVERITY, "FATAL");
     }
 
+    public Diagnostic withRoutine(String routine) {
+        return with(ROUTINE, routine);
+    }
+
     public Diagnostic withoutContext() {
         Map<Character, String> kept = new LinkedHashMap<>(fields);
         kept.remove(CONTEXT);

@@ -42,8 +42,19 @@ public final class Frontend {
     }
 
     public static void parse(ByteBuf out, String statement, String sql) {
+        parse(out, statement, sql, List.of());
+    }
+
+    public static void parse(ByteBuf out, String statement, CharSequence sql, List<Integer> parameterTypes) {
         int begun = Wire.begin(out, PARSE);
-        Wire.end(Wire.writeText(Wire.writeText(out, statement), sql).writeShort(0), begun);
+        Wire.writeText(Wire.writeText(out, statement), sql).writeShort(parameterTypes.size());
+        parameterTypes.forEach(out::writeInt);
+        Wire.end(out, begun);
+    }
+
+    public static void describe(ByteBuf out, String statement) {
+        int begun = Wire.begin(out, DESCRIBE);
+        Wire.end(Wire.writeText(out.writeByte(STATEMENT), statement), begun);
     }
 
     /** Its parameters and its results are in binary form. */

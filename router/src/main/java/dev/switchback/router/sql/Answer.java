@@ -3,6 +3,7 @@ package dev.switchback.router.sql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.Part;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,13 @@ final class Answer {
     private @Nullable Diagnostic failure;
     private @Nullable Consumer<Diagnostic> onFailure;
     private @Nullable Consumer<Diagnostic> onNotice;
+    private @Nullable Shape shape;
+
+    static Answer describing(Shape shape) {
+        Answer answer = new Answer();
+        answer.shape = shape;
+        return answer;
+    }
 
     /** Is told at once, before anything that follows the statement is answered. */
     Answer onFailure(Consumer<Diagnostic> listener) {
@@ -31,6 +39,12 @@ final class Answer {
 
     void addRow(List<byte @Nullable []> row) {
         rows.add(row);
+    }
+
+    void describe(Part description) {
+        if (shape != null) {
+            shape.take(description);
+        }
     }
 
     void complete(String commandTag) {

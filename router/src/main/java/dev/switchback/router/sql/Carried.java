@@ -1,18 +1,14 @@
 package dev.switchback.router.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
 import dev.switchback.protocol.sql.SqlLexer;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import dev.switchback.router.sql.ClueScan.Effect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +16,20 @@ import org.jspecify.annotations.Nullable;
 /** What a session takes to its next server. It is read back as it changes, because the present one may die unasked. */
 final class Carried {
     static final Duration READ_INTERVAL = Duration.ofMillis(100);
+    static final Diagnostic NOT_UNDONE = PortErrors.of(
+            SqlState.ADMIN_SHUTDOWN,
+            "the commit was refused and wrote nothing, but the settings that its transaction may have made cannot be undone; connect again");
 
     private static final int READS_AT_ONCE = 10;
-    private static final String READ_STATE = resource("session_state.sql");
-    private static final String READ_ROUTINES = resource("session_routines.sql");
-    private static final String MAKE_SETTING = resource("make_setting.sql");
+    private static final String READ_STATE = SqlFile.named("session_state.sql");
+    private static final String RESET_SETTING = SqlFile.named("reset_setting.sql");
+    private static final String MAKE_SETTING = SqlFile.named("make_setting.sql");
     private static final int BYTES_PER_ROW = 100;
     private static final String UNREAD = "state that could not be read from its last server";
 
-    private final SessionClues clues = new SessionClues();
+    private final SessionClues clues;
+    private final Prepared prepared;
     private final Map<String, String> settings = new LinkedHashMap<>();
-    private final List<String> preparedBySql = new ArrayList<>();
     private volatile @Nullable String anchor;
     private int heldBytes;
     private long changes;
@@ -40,12 +39,12 @@ final class Carried {
     /** Whether functions may have run since {@link #readAll}. */
     private boolean hasRun;
 
-    private static String resource(String name) {
-        try (InputStream in = Objects.requireNonNull(Carried.class.getResourceAsStream(name), name)) {
-            return new String(in.readAllBytes(), UTF_8);
-        } catch (IOException unreadable) {
-            throw new UncheckedIOException(unreadable);
-        }
+    private boolean hasUnknownStatement;
+    private boolean isUndoing;
+
+    Carried(SessionClues clues, Prepared prepared) {
+        this.clues = clues;
+        this.prepared = prepared;
     }
 
     SessionClues clues() {
@@ -61,7 +60,7 @@ final class Carried {
     /** The same, for a server that can no longer be asked. */
     @Nullable
     String anchorUnasked() {
-        return anchor == null && changesRead < changes ? UNREAD : anchor;
+        return anchor == null && (changesRead < changes || hasUnknownStatement) ? UNREAD : anchor;
     }
 
     int heldBytes() {
@@ -69,7 +68,7 @@ final class Carried {
     }
 
     boolean isChangedBy(Statement statement) {
-        return statement.changesSession() || (!statement.deallocates().isEmpty() && !preparedBySql.isEmpty());
+        return prepared.changesSession(statement) || hasUnknownStatement;
     }
 
     void noteTransaction(boolean changedSession) {
@@ -92,103 +91,92 @@ final class Carried {
         }
         nextReadNanos =
                 Math.max(nextReadNanos - now, -READS_AT_ONCE * READ_INTERVAL.toNanos()) + now + READ_INTERVAL.toNanos();
-        read(server, _ -> {});
+        read(server, false, _ -> {});
         return true;
     }
 
-    private void read(Upstream server, Consumer<Boolean> then) {
+    /** @param holdsClient nothing of the client's is sent until this is done */
+    private void read(Upstream server, boolean holdsClient, Consumer<Boolean> then) {
         long asOf = changes;
         changesAskedAbout = asOf;
-        Answer state = server.run(READ_STATE, String.join("\n", clues.settings()));
+        Answer state = server.run(READ_STATE, String.join("\n", clues.settings()), String.join("\n", clues.mentions()));
         server.whenQuiet(() -> {
-            if (state.succeeded()) {
-                keep(state.textRows());
-                changesRead = asOf;
+            if (!state.succeeded()) {
+                then.accept(false);
+                return;
             }
-            then.accept(state.succeeded());
+            List<SqlPrepare> listed = keep(state.textRows(), server);
+            changesRead = asOf;
+            hasUnknownStatement = !listed.stream().allMatch(prepared::knows);
+            if (holdsClient || !server.owesReply()) {
+                prepared.agreeWith(listed, server);
+                server.whenQuiet(() -> {
+                    hasUnknownStatement = false;
+                    then.accept(true);
+                });
+            } else {
+                then.accept(true);
+            }
         });
     }
 
     /** Before the server is left. It also finds what functions did, which no statement showed. */
     void readAll(Upstream server, Runnable then) {
-        if (!hasRun) {
+        if (hasRun) {
+            readWithRoutines(server, _ -> then.run());
+        } else {
             then.run();
-            return;
         }
+    }
+
+    /** Tells the most that the session's routines may have done. If anything stays unknown, {@link #hasRun} stays set. */
+    private void readWithRoutines(Upstream server, Consumer<Effect> then) {
         // Both go in one packet. The state is read a second time only if the functions have given new clues.
-        int settingsBefore = clues.settings().size();
-        Answer bodies = askRoutines(server);
-        read(server, wasRead -> {
+        int namesBefore = clues.settings().size() + clues.mentions().size();
+        SessionRoutines routines = new SessionRoutines(clues, server);
+        read(server, true, wasRead -> {
             boolean wasUntraceable = clues.isUntraceable();
-            hasRun = judge(bodies) == Routines.UNKNOWN || !wasRead;
-            if (clues.settings().size() == settingsBefore && clues.isUntraceable() == wasUntraceable) {
-                then.run();
-                return;
+            Effect effect = routines.judge();
+            boolean isComplete = clues.settings().size() + clues.mentions().size() == namesBefore
+                    && clues.isUntraceable() == wasUntraceable;
+            Consumer<Boolean> finish = isRead -> {
+                hasRun = !routines.wereRead() || !isRead;
+                then.accept(effect);
+            };
+            if (isComplete) {
+                finish.accept(wasRead);
+            } else {
+                read(server, true, finish);
             }
-            read(server, wasReadAgain -> {
-                hasRun |= !wasReadAgain;
-                then.run();
-            });
         });
     }
 
-    /** What the functions that the session may have run can do to it. */
-    private enum Routines {
-        HARMLESS,
-        MAY_CHANGE_IT,
-        UNKNOWN
-    }
-
-    private Answer askRoutines(Upstream server) {
-        return server.run(READ_ROUTINES, String.join("\n", clues.calls()), String.valueOf(clues.mayHaveCalledAny()));
-    }
-
-    /** It also takes their clues. */
-    private Routines judge(Answer bodies) {
-        boolean changed = false;
-        for (List<@Nullable String> row : bodies.textRows()) {
-            changed |= clues.scanBody(String.valueOf(row.getFirst()));
-        }
-        return !bodies.succeeded() ? Routines.UNKNOWN : changed ? Routines.MAY_CHANGE_IT : Routines.HARMLESS;
-    }
-
-    private void keep(List<List<@Nullable String>> rows) {
+    /** Gives the statements that SQL has prepared. */
+    private List<SqlPrepare> keep(List<List<@Nullable String>> rows, Upstream server) {
+        boolean standardStrings = !"off".equals(server.parameters().get("standard_conforming_strings"));
+        List<SqlPrepare> listed = new ArrayList<>();
         settings.clear();
-        preparedBySql.clear();
         heldBytes = 0;
         String found = clues.isUntraceable() ? "a setting whose name its SQL does not show" : null;
         for (List<@Nullable String> row : rows) {
             String name = String.valueOf(row.get(1));
             String value = String.valueOf(row.get(2));
-            heldBytes += BYTES_PER_ROW + name.length() + value.length();
             switch (String.valueOf(row.getFirst())) {
-                case "setting" -> settings.put(name, value);
-                case "statement" -> preparing(name, value).ifPresent(preparedBySql::add);
+                case "setting" -> {
+                    settings.put(name, value);
+                    heldBytes += BYTES_PER_ROW + name.length() + value.length();
+                }
+                case "statement" -> {
+                    // The server keeps the whole text that a PREPARE came in, of which nothing else may run again.
+                    Optional<SqlPrepare> own = SqlPrepare.in(value, new SqlLexer(value, standardStrings), name);
+                    own.ifPresent(listed::add);
+                    found = own.isPresent() ? found : "a prepared statement whose text the port cannot read";
+                }
                 default -> found = name;
             }
         }
         anchor = found;
-    }
-
-    /** The server keeps the whole text that a PREPARE came in, of which nothing else may run again. */
-    private static Optional<String> preparing(String name, String text) {
-        SqlLexer lexer = new SqlLexer(text);
-        String found = null;
-        while (lexer.next()) {
-            int start = lexer.start();
-            boolean prepares = lexer.is("prepare")
-                    && lexer.next()
-                    && name.equals(
-                            lexer.kind() == SqlLexer.Kind.WORD
-                                    ? lexer.lowerCase()
-                                    : StatementCutter.name(lexer.text()));
-            int end = lexer.end();
-            while (!lexer.endsStatement() && lexer.next()) {
-                end = lexer.end();
-            }
-            found = prepares ? text.substring(start, end) : found;
-        }
-        return Optional.ofNullable(found);
+        return listed;
     }
 
     /** Told why the session cannot go on, or null. */
@@ -203,29 +191,89 @@ final class Carried {
             then.accept(PortErrors.cannotFollow(held));
         } else if (hasRun) {
             // Only the next server's functions can tell what the last one's may have done.
-            Answer bodies = askRoutines(next);
+            SessionRoutines routines = new SessionRoutines(clues, next);
             next.whenQuiet(() -> {
-                anchor = judge(bodies) == Routines.HARMLESS ? null : "what one of its functions may have set or taken";
+                anchor = routines.judge() == Effect.NONE ? null : "what one of its functions may have set or taken";
                 hasRun = false;
                 restore(next, then);
             });
         } else {
-            makeSettings(next, then);
+            makeSettings(
+                    next,
+                    new LinkedHashMap<>(),
+                    refused -> refused.ifPresentOrElse(
+                            name -> then.accept(
+                                    PortErrors.cannotFollow("a value of " + name + " that the next server refuses")),
+                            () -> prepared.arriveAt(next, () -> then.accept(null))));
         }
     }
 
-    private void makeSettings(Upstream next, Restored then) {
-        Map<String, Answer> made = new LinkedHashMap<>();
-        settings.forEach((name, value) -> made.put(name, next.run(MAKE_SETTING, name, value)));
-        for (String sql : preparedBySql) {
-            next.whenQuiet(() -> {});
-            next.run(sql);
-        }
-        next.whenQuiet(() -> then.accept(made.entrySet().stream()
+    /** Tells the name of one that was refused, among them or among those that were sent before. */
+    private void makeSettings(Upstream server, Map<String, Answer> made, Consumer<Optional<String>> then) {
+        settings.forEach((name, value) -> made.put(name, server.run(MAKE_SETTING, name, value)));
+        server.whenQuiet(() -> then.accept(made.entrySet().stream()
                 .filter(each -> !each.getValue().succeeded())
-                .findFirst()
-                .map(refused ->
-                        PortErrors.cannotFollow("a value of " + refused.getKey() + " that the next server refuses"))
-                .orElse(null)));
+                .map(Map.Entry::getKey)
+                .findFirst()));
+    }
+
+    boolean isUndoing() {
+        return isUndoing;
+    }
+
+    /**
+     * In place of {@link #noteTransaction}, for one that was prepared and then rolled back. PREPARE TRANSACTION keeps settings
+     * as COMMIT does, so they are put back as they were last read, if nothing else can have changed them since.
+     */
+    void undo(Transaction transaction, Runnable then, Consumer<Diagnostic> otherwise) {
+        Upstream server = transaction.server;
+        Map<String, String> before = new LinkedHashMap<>(settings);
+        boolean wasKnown = changesRead == changes;
+        Consumer<Boolean> finish = isUndone -> {
+            isUndoing = false;
+            if (isUndone) {
+                then.run();
+            } else {
+                otherwise.accept(NOT_UNDONE);
+            }
+        };
+        if (!server.isConnected()) {
+            finish.accept(false);
+            return;
+        }
+        isUndoing = true;
+        readWithRoutines(server, effect -> {
+            if (hasRun || effect == Effect.MAKES_SETTINGS) {
+                finish.accept(false);
+            } else if (!transaction.changesSession) {
+                finish.accept(
+                        effect == Effect.NONE || (wasKnown && chosen(before).equals(chosen(settings))));
+            } else if (wasKnown && effect == Effect.NONE && !clues.isUntraceable()) {
+                putBack(before, server, refused -> finish.accept(refused.isEmpty()));
+            } else {
+                finish.accept(false);
+            }
+        });
+    }
+
+    /** Without what a read gives of a session that has set nothing. */
+    private static Map<String, String> chosen(Map<String, String> all) {
+        Map<String, String> chosen = new LinkedHashMap<>(all);
+        chosen.values().removeIf(String::isEmpty);
+        chosen.remove("role", "none");
+        chosen.remove("session_authorization");
+        return chosen;
+    }
+
+    private void putBack(Map<String, String> before, Upstream server, Consumer<Optional<String>> then) {
+        Map<String, Answer> made = new LinkedHashMap<>();
+        for (String name : settings.keySet()) {
+            if (!before.containsKey(name)) {
+                made.put(name, server.run(RESET_SETTING, name));
+            }
+        }
+        settings.clear();
+        settings.putAll(before);
+        makeSettings(server, made, then);
     }
 }

@@ -40,7 +40,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final Database database;
     private final Loop loop;
     private final SessionMemory memory;
-    private final Carried carried = new Carried();
+    private final SessionClues clues;
+    private final Carried carried;
     private final TypeNumbers types = new TypeNumbers();
     private final ClientMessages inbox;
     private final Replies replies;
@@ -67,7 +68,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.memory = new SessionMemory(sessions.room());
         this.inbox = new ClientMessages(memory, this::cutter);
         this.replies = new Replies(client);
-        this.prepared = new Prepared(this::cutter, carried.clues(), types);
+        this.clues = new SessionClues(credentials.parameters());
+        this.prepared = new Prepared(this::cutter, clues, types);
+        this.carried = new Carried(clues, prepared);
         StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
@@ -78,8 +81,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private StatementCutter cutter(CharSequence sql) {
         boolean standardStrings = !"off".equals(replies.toldParameters().get("standard_conforming_strings"));
         String encoding = replies.toldParameters().getOrDefault("client_encoding", "");
-        return new StatementCutter(
-                StatementCutter.withTrueBackslashesOnly(sql, encoding), standardStrings, carried.clues());
+        return new StatementCutter(sql, encoding, standardStrings, clues);
     }
 
     /** The store judges the password. */
@@ -174,12 +176,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     @Override
     public void lost(Upstream server, Upstream.Loss loss) {
-        conversation.transactions().lost(loss);
-    }
-
-    @Override
-    public void changedServer() {
-        prepared.noteNewServer();
+        if (carried.isUndoing()) {
+            close(Carried.NOT_UNDONE);
+        } else {
+            conversation.transactions().lost(loss);
+        }
     }
 
     /** From any thread. */

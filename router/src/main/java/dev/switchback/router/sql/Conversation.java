@@ -259,17 +259,35 @@ final class Conversation implements Transactions.Host {
         } else {
             boolean isAlone = message.type() == Frontend.QUERY && !inbox.hasMorePieces();
             Transaction transaction = transactions.openFor(statement.kind(), isAlone, server, entry);
-            if (waitsAtGate(message)) {
+            if (waitsAtGate(message) || waitsForStatement(message, statement, transaction)) {
                 inbox.giveBack(message);
                 return;
             }
             accept(message, true);
             keepText(message, statement, transaction);
-            prepared.forward(message, statement, server);
+            prepared.forward(message, statement, transaction);
             if (runs) {
                 sent(message, statement, transaction);
             }
         }
+    }
+
+    /** One that an earlier server prepared is not used until this one has shown that it is the same. */
+    private boolean waitsForStatement(Message message, Statement statement, Transaction transaction) {
+        KeptStatement lacked = prepared.lackedFor(message, statement);
+        if (lacked == null) {
+            return false;
+        }
+        pause();
+        prepared.bring(lacked, transaction, hasChanged -> {
+            resume();
+            if (hasChanged) {
+                report(PortErrors.RESULT_CHANGED);
+                transaction.server.abort();
+                transaction.server.hurry();
+            }
+        });
+        return true;
     }
 
     private void keepText(Message message, Statement statement, Transaction transaction) {

@@ -130,6 +130,7 @@ final class Holder {
         String verb = refusal.isEmpty() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK;
         Answer finished;
         if (name != null) {
+            transaction.leftItsSettings = refusal.isPresent();
             finished = server.run(verb + " PREPARED '" + name + "'");
         } else if (refusal.isEmpty()) {
             finished = ending.withNotices(server.run(verb));

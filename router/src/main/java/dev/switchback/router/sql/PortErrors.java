@@ -20,6 +20,11 @@ final class PortErrors {
     static final Diagnostic CANCELED =
             Diagnostic.error(SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
+    /** Drivers know it by its routine, and then prepare the statement anew. */
+    static final Diagnostic RESULT_CHANGED = Diagnostic.error(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            .withRoutine("RevalidateCachedQuery");
+
     static final Diagnostic UNSUPPORTED_ENDING = of(
             SqlState.FEATURE_NOT_SUPPORTED,
             "the port takes a plain COMMIT or ROLLBACK, and neither AND CHAIN nor a two-phase commit");

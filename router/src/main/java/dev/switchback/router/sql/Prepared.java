@@ -1,15 +1,20 @@
 package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Backend;
+import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.Wire;
+import dev.switchback.protocol.sql.SqlLexer;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Prepared {
     private static final int BYTES_PER_NAME = 160;
 
-    private static final class Kept {
-        final Statement statement;
-        final byte[] parse;
-        boolean isOnServer;
-
-        Kept(Statement statement, byte[] parse) {
-            this.statement = statement;
-            this.parse = parse;
-        }
-    }
-
-    private record Change(String name, @Nullable Kept before) {}
+    private record Change(String name, @Nullable KeptStatement before) {}
 
     private final Function<CharSequence, StatementCutter> cutters;
     private final SessionClues clues;
     private final TypeNumbers types;
-    private final Map<String, Kept> statements = new HashMap<>(2);
+    private final Map<String, KeptStatement> statements = new HashMap<>(2);
     private final Map<String, Statement> portals = new HashMap<>(2);
+    private final LiteralSettings literalSettings = new LiteralSettings();
+    /** Those whose Parse is about to be sent again. The client may have their descriptions already. */
+    private final Map<String, KeptStatement> rewound = new HashMap<>(0);
+
     private @Nullable List<Change> sinceReplayBegan;
     private long statementBytes;
     private long portalBytes;
@@ -63,6 +61,7 @@ final class Prepared {
             case Frontend.DESCRIBE ->
                 Wire.readType(body) == Frontend.STATEMENT ? named(Wire.readText(body)) : bound(Wire.readText(body));
             case Frontend.EXECUTE -> bound(Wire.readText(body));
+            case Frontend.FUNCTION_CALL -> Statement.ofCall(clues.noteCall(Wire.readInt(body)));
             default -> Statement.of(Statement.Kind.OTHER);
         };
     }
@@ -73,12 +72,8 @@ final class Prepared {
         if (message.type() == Frontend.QUERY) {
             return message.textAt(message.body());
         }
-        Kept kept = statements.get(Wire.readText(Wire.skipText(message.body())));
-        if (kept == null) {
-            return null;
-        }
-        Message parse = new Message(Frontend.PARSE, kept.parse, true, null);
-        return parse.textAt(Wire.skipText(parse.body()));
+        KeptStatement kept = statements.get(Wire.readText(Wire.skipText(message.body())));
+        return kept == null ? null : kept.text;
     }
 
     /** The server refuses to prepare several. */
@@ -88,7 +83,7 @@ final class Prepared {
     }
 
     private Statement named(String name) {
-        Kept kept = statements.get(name);
+        KeptStatement kept = statements.get(name);
         return kept == null ? Statement.READ : kept.statement;
     }
 
@@ -102,38 +97,140 @@ final class Prepared {
                 || statement.deallocates().contains(Statement.ALL)) {
             return false;
         }
-        Kept kept = statements.get(statement.deallocates().getFirst());
+        KeptStatement kept = statements.get(statement.deallocates().getFirst());
         return kept != null && !kept.isOnServer;
     }
 
-    /** Sends the message, and before it whatever the server lacks. */
-    void forward(Message message, Statement statement, Upstream server) {
-        byte[] bytes = message.bytes();
-        ByteBuf body = message.body();
-        switch (message.type()) {
-            case Frontend.PARSE -> bytes = types.toServer(bytes);
-            case Frontend.BIND -> bring(Wire.readText(Wire.skipText(body)), server);
-            case Frontend.DESCRIBE -> {
-                if (Wire.readType(body) == Frontend.STATEMENT) {
-                    bring(Wire.readText(body), server);
-                }
-            }
-            default -> {
-                statement.executes().forEach(name -> bring(name, server));
-                if (!statement.deallocates().contains(Statement.ALL)) {
-                    statement.deallocates().forEach(name -> bring(name, server));
-                }
+    /** Whether running it may change the session, also through the prepared statements that it runs. */
+    boolean changesSession(Statement statement) {
+        boolean changes = statement.changesSession();
+        for (String name : statement.executes()) {
+            KeptStatement kept = statements.get(name);
+            changes |= kept == null
+                    || kept.statement.changesSession()
+                    || !kept.statement.executes().isEmpty();
+            if (kept != null && !kept.statement.settingParameters().isEmpty()) {
+                clues.noteUntraceable();
             }
         }
-        server.forward(bytes, message.isWhole(), note(message, statement, true));
+        return changes;
     }
 
-    private void bring(String name, Upstream server) {
-        Kept kept = statements.get(name);
-        if (kept != null && !kept.isOnServer) {
-            kept.isOnServer = true;
-            server.prepareAgain(types.toServer(kept.parse), () -> kept.isOnServer = false);
+    /** A statement that the server must be given before this message, if there is one. */
+    @Nullable
+    KeptStatement lackedFor(Message message, Statement statement) {
+        for (String name : statement.executes()) {
+            KeptStatement kept = lacked(name);
+            if (kept != null) {
+                return kept;
+            }
         }
+        ByteBuf body = message.body();
+        return switch (message.type()) {
+            case Frontend.BIND -> lacked(Wire.readText(Wire.skipText(body)));
+            case Frontend.DESCRIBE -> Wire.readType(body) == Frontend.STATEMENT ? lacked(Wire.readText(body)) : null;
+            case Frontend.PARSE -> {
+                KeptStatement earlier = rewound.get(Wire.readText(body));
+                yield earlier != null
+                                && !earlier.isOnServer
+                                && message.textAt(body).contentEquals(earlier.text)
+                        ? earlier
+                        : null;
+            }
+            default -> null;
+        };
+    }
+
+    private @Nullable KeptStatement lacked(String name) {
+        KeptStatement kept = statements.get(name);
+        return kept == null || kept.isOnServer || kept.statement.kind().isControl() ? null : kept;
+    }
+
+    /** Tells whether it has turned out to be another statement there, once the server has answered or skipped it. */
+    void bring(KeptStatement kept, Transaction transaction, Consumer<Boolean> hasChanged) {
+        Upstream server = transaction.server;
+        // SQL's own PREPARE has had its try on arrival, and cannot be told the parameters' types.
+        reweigh(kept, () -> kept.origin = null);
+        kept.prepareAgain(server, types, isInBlock(transaction), server::failClient);
+        server.hurry();
+        server.inTurn(
+                () -> {
+                    closeIfChanged(kept, server);
+                    hasChanged.accept(!kept.isOnServer);
+                },
+                () -> hasChanged.accept(false));
+    }
+
+    private static boolean isInBlock(Transaction transaction) {
+        return transaction.stage == Transaction.Stage.OPEN && !transaction.server.hasFailed();
+    }
+
+    private static void closeIfChanged(KeptStatement kept, Upstream server) {
+        if (!kept.isOnServer) {
+            server.closeStatement(kept.name);
+        }
+    }
+
+    /** Sends a message for which the server lacks nothing. */
+    void forward(Message message, Statement statement, Transaction transaction) {
+        Upstream server = transaction.server;
+        byte[] bytes = message.bytes();
+        String made = null;
+        if (message.type() == Frontend.PARSE) {
+            bytes = types.toServer(bytes);
+            made = Wire.readText(message.body());
+            if (rewound.remove(made) != null) {
+                server.closeStatement(made);
+            }
+        } else if (message.type() == Frontend.QUERY || message.type() == Frontend.EXECUTE) {
+            statement.deallocates().forEach(name -> standInFor(name, server));
+            SqlPrepare prepares = statement.prepares();
+            made = prepares == null ? null : prepares.name();
+        }
+        server.forward(bytes, message.isWhole(), note(message, statement, true));
+        KeptStatement kept = made == null ? null : statements.get(made);
+        if (kept != null && kept.settings.isEmpty()) {
+            study(kept, transaction);
+        }
+    }
+
+    /** One that is only going to be dropped need not be valid any more. */
+    private void standInFor(String name, Upstream server) {
+        KeptStatement kept = statements.get(name);
+        if (!name.isEmpty() && kept != null && !kept.isOnServer) {
+            server.closeStatement(name);
+            server.parse(name, "", List.of()).onFailure(server::failClient);
+        }
+    }
+
+    /** Asks what the server has just made of it, since that server may be gone when the next needs to know. */
+    private void study(KeptStatement kept, Transaction transaction) {
+        Upstream server = transaction.server;
+        describe(kept, server, server::failClient);
+        // The unnamed one seldom outlasts its request, so the settings that the server has reported will do.
+        if (!kept.name.isEmpty()
+                && kept.statement.kind().takesSnapshot()
+                && isInBlock(transaction)
+                && LiteralSettings.matterTo(kept.text)) {
+            literalSettings.ask(server, values -> kept.settings = values);
+        }
+    }
+
+    private void describe(KeptStatement kept, Upstream server, Consumer<Diagnostic> failed) {
+        kept.settings = server.parameters();
+        SqlLexer first = new SqlLexer(kept.text);
+        // These two give whatever their cursor or their statement gives by then.
+        if (first.next() && !first.is("fetch") && !first.is("execute")) {
+            Shape shape = new Shape(types.names());
+            server.describe(kept.name, shape).onFailure(failed);
+            server.ifAllAccepted(() -> reweigh(kept, () -> kept.shape = shape));
+        }
+    }
+
+    private void reweigh(KeptStatement kept, Runnable change) {
+        long before = kept.heldBytes();
+        change.run();
+        statementBytes += kept.equals(statements.get(kept.name)) ? kept.heldBytes() - before : 0;
     }
 
     /** Gives what undoes it, if anything need. */
@@ -142,9 +239,9 @@ final class Prepared {
         ByteBuf body = message.body();
         switch (message.type()) {
             case Frontend.PARSE -> {
-                Kept kept = new Kept(statement, message.bytes());
+                KeptStatement kept = KeptStatement.of(message, statement);
                 kept.isOnServer = isSent;
-                return change(Wire.readText(body), kept);
+                return change(kept.name, kept);
             }
             case Frontend.BIND -> noteBind(message, statement, body);
             case Frontend.CLOSE -> {
@@ -159,10 +256,10 @@ final class Prepared {
                 if (statements.containsKey("")) {
                     change("", null);
                 }
-                return deallocate(statement.deallocates());
+                return noteRun(statement);
             }
             case Frontend.EXECUTE -> {
-                return deallocate(statement.deallocates());
+                return noteRun(statement);
             }
             default -> {}
         }
@@ -190,6 +287,17 @@ final class Prepared {
         }
     }
 
+    private @Nullable Runnable noteRun(Statement statement) {
+        SqlPrepare prepares = statement.prepares();
+        return prepares == null ? deallocate(statement.deallocates()) : change(prepares.name(), madeBy(prepares));
+    }
+
+    private KeptStatement madeBy(SqlPrepare origin) {
+        KeptStatement kept = KeptStatement.of(origin, only(cutters.apply(origin.body())));
+        kept.isOnServer = true;
+        return kept;
+    }
+
     private @Nullable Runnable deallocate(List<String> names) {
         if (names.isEmpty()) {
             return null;
@@ -202,7 +310,7 @@ final class Prepared {
         return () -> undoings.reversed().forEach(Runnable::run);
     }
 
-    private Runnable change(String name, @Nullable Kept after) {
+    private Runnable change(String name, @Nullable KeptStatement after) {
         Change change = new Change(name, put(name, after));
         List<Change> noted = sinceReplayBegan;
         if (noted != null) {
@@ -216,14 +324,14 @@ final class Prepared {
         };
     }
 
-    private @Nullable Kept put(String name, @Nullable Kept kept) {
-        Kept before = kept == null ? statements.remove(name) : statements.put(name, kept);
-        statementBytes += weight(name, kept) - weight(name, before);
+    private @Nullable KeptStatement put(String name, @Nullable KeptStatement kept) {
+        KeptStatement before = kept == null ? statements.remove(name) : statements.put(name, kept);
+        statementBytes += weight(kept) - weight(before);
         return before;
     }
 
-    private static long weight(String name, @Nullable Kept kept) {
-        return kept == null ? 0 : BYTES_PER_NAME + name.length() + kept.parse.length;
+    private static long weight(@Nullable KeptStatement kept) {
+        return kept == null ? 0 : kept.heldBytes();
     }
 
     void beginReplay() {
@@ -238,7 +346,11 @@ final class Prepared {
     void rewind(@Nullable Upstream server) {
         List<Change> changes = sinceReplayBegan == null ? new ArrayList<>() : sinceReplayBegan;
         for (Change change : changes.reversed()) {
-            put(change.name(), change.before());
+            KeptStatement undone = put(change.name(), change.before());
+            if (undone != null && undone.shape != null && undone.origin == null) {
+                undone.isOnServer = false;
+                rewound.put(change.name(), undone);
+            }
             if (change.before() != null) {
                 change.before().isOnServer = false;
             }
@@ -251,11 +363,53 @@ final class Prepared {
     }
 
     void noteNoTransaction() {
+        rewound.clear();
         portals.clear();
         portalBytes = 0;
     }
 
-    void noteNewServer() {
+    /** Whether it has this statement, which the server lists. */
+    boolean knows(SqlPrepare listed) {
+        KeptStatement kept = statements.get(listed.name());
+        return kept != null && kept.origin != null && kept.origin.readsAs(listed);
+    }
+
+    /** Takes over what routines have prepared or dropped. Nothing of the client's may have followed the server's list. */
+    void agreeWith(List<SqlPrepare> listed, Upstream server) {
+        Set<String> names = listed.stream().map(SqlPrepare::name).collect(Collectors.toSet());
+        for (KeptStatement kept : madeBySql()) {
+            if (kept.isOnServer && !names.contains(kept.name)) {
+                put(kept.name, null);
+            }
+        }
+        for (SqlPrepare each : listed) {
+            if (!knows(each)) {
+                KeptStatement kept = madeBy(each);
+                put(kept.name, kept);
+                describe(kept, server, _ -> {});
+                server.whenQuiet(() -> {});
+            }
+        }
+    }
+
+    private List<KeptStatement> madeBySql() {
+        return statements.values().stream().filter(kept -> kept.origin != null).toList();
+    }
+
+    /** What SQL made is made at once, since a routine may run it or look for it. One that fails is tried again when it is used. */
+    void arriveAt(Upstream server, Runnable then) {
         statements.values().forEach(kept -> kept.isOnServer = false);
+        rewound.values().forEach(kept -> kept.isOnServer = false);
+        List<KeptStatement> bySql = madeBySql();
+        for (KeptStatement kept : bySql) {
+            server.run("BEGIN ISOLATION LEVEL READ COMMITTED");
+            kept.prepareAgain(server, types, true, _ -> {});
+            server.whenQuiet(() -> {});
+            server.run(TransactionEnd.ROLLBACK);
+        }
+        server.whenQuiet(() -> {
+            bySql.forEach(kept -> closeIfChanged(kept, server));
+            server.whenQuiet(then);
+        });
     }
 }

@@ -17,9 +17,6 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private static final Duration ABANDONED_PATIENCE = Duration.ofMillis(500);
 
     interface Host extends Upstream.Listener {
-        /** The next statements go to a connection that has none of the earlier ones. */
-        void changedServer();
-
         void close(Diagnostic why);
     }
 
@@ -195,9 +192,9 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         }
         dismissal = null;
         isRestoring = true;
+        types.arrive(next.store());
         carried.restore(next.server(), failure -> {
             if (failure == null) {
-                host.changedServer();
                 settleIn(next);
             } else {
                 host.close(failure);

@@ -1,6 +1,7 @@
 package dev.switchback.router.sql;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The little that the port knows of a stretch of SQL: one statement that begins or ends a transaction, or all between two.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param settingParameters the numbers of the parameters that name a setting which it makes
  * @param deallocates the prepared statements that it drops, or {@link #ALL}
  * @param executes the prepared statements that it runs
+ * @param prepares if it is a PREPARE, which always comes by itself
  */
 record Statement(
         Kind kind,
@@ -21,7 +23,8 @@ record Statement(
         boolean callsFunction,
         List<Integer> settingParameters,
         List<String> deallocates,
-        List<String> executes) {
+        List<String> executes,
+        @Nullable SqlPrepare prepares) {
     /** No prepared statement that SQL can name has an empty name. */
     static final String ALL = "";
 
@@ -62,6 +65,11 @@ record Statement(
     }
 
     static Statement of(Kind kind) {
-        return new Statement(kind, "", List.of(), false, false, List.of(), List.of(), List.of());
+        return new Statement(kind, "", List.of(), false, false, List.of(), List.of(), List.of(), null);
+    }
+
+    /** The protocol's call of a function by its number. */
+    static Statement ofCall(boolean changesSession) {
+        return new Statement(Kind.OTHER, "", List.of(), changesSession, false, List.of(), List.of(), List.of(), null);
     }
 }

@@ -2,6 +2,7 @@ package dev.switchback.router.sql;
 
 import dev.switchback.protocol.sql.SqlLexer;
 import dev.switchback.router.sql.Statement.Kind;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -9,10 +10,16 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts SQL at the statements that begin or end a transaction. If it misses a commit, a move's new store refuses that. */
+/**
+ * Cuts SQL at the statements that begin or end a transaction. If it misses a commit, a move's new store refuses that. It also
+ * cuts around a PREPARE, so that the server can be asked what it made of that.
+ */
 final class StatementCutter {
     /** The longest BEGIN that repeats no mode has twelve. */
     private static final int OPENING_WORDS = 16;
+
+    /** Of prepared statements in one piece, whose names would otherwise take several times the room of its text. */
+    private static final int MOST_NAMES = 256;
 
     private static final Pattern MODE = Pattern.compile(
             "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)|read (?:write|only)|(?:not )?deferrable)");
@@ -22,17 +29,22 @@ final class StatementCutter {
     private static final Pattern SET_TRANSACTION = Pattern.compile("set transaction" + MODES);
     private static final Set<String> ENCODINGS_THAT_HIDE_ASCII =
             Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB");
+    private static final Set<String> MAY_EXECUTE = Set.of("execute", "explain", "create");
     private static final Pattern PLAIN_END = Pattern.compile("\\w+(?: work| transaction)?(?: and no chain)?");
 
     /** @param end where it ends in the text. It starts where the one before it ended. */
     record Piece(Statement statement, int end) {}
 
+    private final CharSequence sql;
+    private final CharSequence readable;
+    private final boolean standardStrings;
     private final SqlLexer lexer;
     private final int length;
-    private final SessionClues.Scan clues;
+    private final ClueScan clues;
     private final List<String> words = new ArrayList<>(4);
     private int statementStart;
     private int position;
+    private @Nullable String executed;
 
     // Of the piece so far.
     private @Nullable Kind kind;
@@ -40,14 +52,17 @@ final class StatementCutter {
     private List<String> deallocates = List.of();
     private List<String> executes = List.of();
 
-    StatementCutter(CharSequence sql, boolean standardStrings, SessionClues clues) {
-        this.lexer = new SqlLexer(sql, standardStrings);
+    StatementCutter(CharSequence sql, String encoding, boolean standardStrings, SessionClues clues) {
+        this.sql = sql;
+        this.readable = withTrueBackslashesOnly(sql, encoding);
+        this.standardStrings = standardStrings;
+        this.lexer = new SqlLexer(readable, standardStrings);
         this.length = sql.length();
-        this.clues = clues.scan(sql, standardStrings);
+        this.clues = ClueScan.ofClient(clues, readable, standardStrings);
     }
 
     /** In a few encodings a character's second byte can be that of a backslash. It gives the text with those replaced. */
-    static CharSequence withTrueBackslashesOnly(CharSequence sql, String encoding) {
+    private static CharSequence withTrueBackslashesOnly(CharSequence sql, String encoding) {
         if (!ENCODINGS_THAT_HIDE_ASCII.contains(encoding)) {
             return sql;
         }
@@ -70,8 +85,9 @@ final class StatementCutter {
     Piece next() {
         while (!words.isEmpty() || readStatement()) {
             Statement control = control();
-            if (control != null && kind != null) {
-                return finishRun(statementStart);
+            boolean prepares = words.getFirst().equals("prepare");
+            if (kind != null && (control != null || prepares)) {
+                return finishRun(statementStart, null);
             }
             if (control != null) {
                 words.clear();
@@ -79,13 +95,24 @@ final class StatementCutter {
             }
             addToRun();
             words.clear();
+            if (prepares || executes.size() + deallocates.size() >= MOST_NAMES) {
+                return finishRun(position, prepares ? preparation() : null);
+            }
         }
-        return kind == null ? null : finishRun(length);
+        return kind == null ? null : finishRun(length, null);
+    }
+
+    private @Nullable SqlPrepare preparation() {
+        SqlLexer again = new SqlLexer(CharBuffer.wrap(readable, statementStart, position), standardStrings);
+        return SqlPrepare.in(CharBuffer.wrap(sql, statementStart, position), again, null)
+                .orElse(null);
     }
 
     /** Passes the next statement that is not empty, and keeps as many of its first words as matter. */
     private boolean readStatement() {
         statementStart = position;
+        executed = null;
+        boolean followsExecute = false;
         int wanted = 1;
         while (lexer.next()) {
             position = lexer.end();
@@ -95,6 +122,8 @@ final class StatementCutter {
                     words.add(word());
                     wanted = wordsWanted(words.getFirst());
                 }
+                executed = followsExecute && executed == null ? nameAt(lexer) : executed;
+                followsExecute = lexer.is("execute") && MAY_EXECUTE.contains(words.getFirst());
             } else if (!words.isEmpty()) {
                 return true;
             }
@@ -114,7 +143,7 @@ final class StatementCutter {
     private static int wordsWanted(String first) {
         return switch (first) {
             case "begin", "start", "commit", "end", "rollback", "abort", "set" -> OPENING_WORDS;
-            case "prepare", "deallocate", "execute", "discard" -> 3;
+            case "prepare", "deallocate", "discard" -> 3;
             default -> 1;
         };
     }
@@ -141,7 +170,7 @@ final class StatementCutter {
     private @Nullable Statement beginning(String tag) {
         return words.equals(List.of("begin"))
                         || BEGIN.matcher(String.join(" ", words)).matches()
-                ? new Statement(Kind.BEGIN, tag, modes(), false, false, List.of(), List.of(), List.of())
+                ? new Statement(Kind.BEGIN, tag, modes(), false, false, List.of(), List.of(), List.of(), null)
                 : null;
     }
 
@@ -176,8 +205,8 @@ final class StatementCutter {
         }
         if (own == Kind.DEALLOCATE || words.equals(List.of("discard", "all"))) {
             deallocates = with(deallocates, words.getLast().equals("all") ? Statement.ALL : name(words.getLast()));
-        } else if (words.getFirst().equals("execute") && words.size() > 1) {
-            executes = with(executes, name(words.get(1)));
+        } else if (executed != null) {
+            executes = with(executes, executed);
         }
     }
 
@@ -195,7 +224,9 @@ final class StatementCutter {
 
     private static List<String> with(List<String> names, String name) {
         List<String> more = names.isEmpty() ? new ArrayList<>() : names;
-        more.add(name);
+        if (!more.contains(name)) {
+            more.add(name);
+        }
         return more;
     }
 
@@ -204,16 +235,21 @@ final class StatementCutter {
         return word.startsWith("\"") ? word.substring(1, word.length() - 1).replace("\"\"", "\"") : word;
     }
 
-    private Piece finishRun(int end) {
+    static String nameAt(SqlLexer token) {
+        return token.kind() == SqlLexer.Kind.QUOTED_NAME ? name(token.text()) : token.lowerCase();
+    }
+
+    private Piece finishRun(int end, @Nullable SqlPrepare prepares) {
         Statement run = new Statement(
                 kind == null ? Kind.OTHER : kind,
                 "",
                 kind == Kind.SETUP ? modes : List.of(),
-                clues.takeChanges(),
+                clues.takeChanges() || prepares != null,
                 clues.takeCalls(),
                 clues.takeSettingParameters(),
                 deallocates,
-                executes);
+                executes,
+                prepares);
         kind = null;
         deallocates = List.of();
         executes = List.of();

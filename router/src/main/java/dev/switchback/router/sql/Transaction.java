@@ -55,6 +55,9 @@ final class Transaction {
 
     boolean mayHaveWritten;
     boolean changesSession;
+    /** It was prepared and then rolled back, which leaves its settings in the session. */
+    boolean leftItsSettings;
+
     boolean standbysMayLackIt;
 
     Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {

@@ -358,7 +358,15 @@ final class Transactions {
         TransactionEnd.Host told = new TransactionEnd.Host() {
             @Override
             public void ended(@Nullable String tag) {
-                carried.noteTransaction(transaction.changesSession);
+                if (transaction.leftItsSettings) {
+                    carried.undo(transaction, () -> goOn(tag), host::close);
+                } else {
+                    carried.noteTransaction(transaction.changesSession);
+                    goOn(tag);
+                }
+            }
+
+            private void goOn(@Nullable String tag) {
                 metrics.countTransaction(transaction.mode());
                 open = null;
                 block = Block.NONE;

@@ -31,6 +31,11 @@ final class TypeNumbers {
         visited.put(store.server(), present);
     }
 
+    /** By the present server's numbers. */
+    Map<Integer, String> names() {
+        return present;
+    }
+
     int heldBytes() {
         return known.size() * BYTES_PER_TYPE;
     }
@@ -42,7 +47,7 @@ final class TypeNumbers {
         for (int left = Wire.readCount(Wire.skipText(Wire.skipText(body))); left > 0; left--) {
             int at = body.readerIndex();
             int oid = Wire.readInt(body);
-            int there = isUsers(oid) ? toServer(oid) : oid;
+            int there = toServer(oid);
             if (there != oid) {
                 changed = (changed == null ? Unpooled.copiedBuffer(parse) : changed).setInt(at, there);
             }
@@ -50,7 +55,10 @@ final class TypeNumbers {
         return changed == null ? parse : changed.array();
     }
 
-    private int toServer(int oid) {
+    int toServer(int oid) {
+        if (!isUsers(oid)) {
+            return oid;
+        }
         Optional<String> name = keyOf(known, oid)
                 .or(() -> visited.values().stream()
                         .map(names -> names.get(oid))
@@ -62,7 +70,7 @@ final class TypeNumbers {
                 .orElse(oid);
     }
 
-    private static <K, V> Optional<K> keyOf(Map<K, V> map, V value) {
+    static <K, V> Optional<K> keyOf(Map<K, V> map, V value) {
         return map.entrySet().stream()
                 .filter(each -> each.getValue().equals(value))
                 .map(Map.Entry::getKey)
@@ -83,7 +91,7 @@ final class TypeNumbers {
         }
     }
 
-    private static boolean isUsers(int oid) {
+    static boolean isUsers(int oid) {
         return Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0;
     }
 }

@@ -142,10 +142,23 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         midMessage = !part.isLast();
     }
 
-    /** Sends a Parse that the client sent to an earlier server. */
-    void prepareAgain(byte[] parse, Runnable ifRefused) {
-        out().writeBytes(parse);
-        expect(Frontend.PARSE, new Answer().onFailure(listener::failed), null, ifRefused);
+    Answer parse(String name, CharSequence sql, List<Integer> parameterTypes) {
+        Answer answer = new Answer();
+        Frontend.parse(out(), name, sql, parameterTypes);
+        expect(Frontend.PARSE, answer, null, null);
+        return answer;
+    }
+
+    Answer describe(String statement, Shape into) {
+        Answer answer = Answer.describing(into);
+        Frontend.describe(out(), statement);
+        expect(Frontend.DESCRIBE, answer, null, null);
+        return answer;
+    }
+
+    /** An error of the port's own message has the server skip the client's, so the client must hear of it. */
+    void failClient(Diagnostic error) {
+        listener.failed(error);
     }
 
     void closeStatement(String name) {
@@ -190,6 +203,11 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     /** Runs one of the two once all that was sent before has been answered. */
     void inTurn(Runnable ifAllAccepted, @Nullable Runnable otherwise) {
         expect(Dues.UNSENT, null, ifAllAccepted, otherwise);
+    }
+
+    /** As {@link #inTurn}, for what no client waits for. */
+    void ifAllAccepted(Runnable then) {
+        expect(Dues.UNSENT, new Answer(), then, null);
     }
 
     /** Has the server send what it has. */
@@ -354,6 +372,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         switch (part.type()) {
             case Backend.DATA_ROW -> answer.addRow(Backend.readValues(part.body()));
             case Backend.COMMAND_COMPLETE -> answer.complete(Wire.readText(part.body()));
+            case Backend.PARAMETER_DESCRIPTION, Backend.ROW_DESCRIPTION -> answer.describe(part);
             case Backend.NOTICE -> answer.notice(Diagnostic.read(part.body()));
             default -> {}
         }
