@@ -1,17 +1,21 @@
 # A released index lacked its last writes
-Status: partly fixed. Row: new. Checks: none
+Status: fixed. Checks: `listed-release-drops-queued-writes`
 
 ## Who found it
-A model that read the search scenarios for races. One counts a released index's documents just after a write.
+A model that read the search scenarios for races. An independent tester (a model) then showed what the first fix left: with OpenSearch restarting, `release` exited 0, and 10 of 10 writes were missing.
 
 ## Cause
-Since [no write waits for a lone layout](../who-waits-for-an-index.md), an acknowledged write may be only in the outbox. Searches and switches drain that first. A release dropped it,
-and left the index to its team without those writes.
+Since [no write waits for a lone layout](../who-waits-for-an-index.md), an acknowledged write may be only in the outbox, which a release dropped.
+The first fix drained it, but gave up after 2 s, though the release went on to wait for OpenSearch anyway. It also left out a suspended layout, and took the layout from the agent's memory, which a restart loses.
 
 ## Fix
-Each shard's agent drains the outbox into the layout that stays, before it removes the feed. It gives up after 2 s of failures, so an index that is down can still be released.
+The orders of a release name the layout, until every shard has reported or the operator adds `--detach`. A shard keeps its feed until the layout has it all, and first makes up for an outbox that overflowed.
+Only an index that has been deleted is not waited for.
 
-**Left open:** the orders of a release name no layout, so the agent goes by those that it had before. One that starts in the middle of the release sends nothing.
+Refusing the release of a suspended layout was weighed. It would have missed the seconds before the suspension.
+
+## Cost
+While OpenSearch is down, a release's outbox is not thinned, and grows until the cluster is back or `--detach` is given.
 
 ## Test
-`SearchLifecycleIT.aReleasedIndexHasTheWritesThatWereStillQueued`.
+`IndexCourierTest.aReleaseKeepsTheOutboxUntilTheIndexHasItAlsoOnAnAgentThatHasJustStarted`, and `SearchLifecycleIT.aReleasedIndexHasTheWritesThatWereStillQueued`. The overflow has none.

@@ -37,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DetachesTest {
     private static MoveScenario withTheNewStoreDead() {
@@ -447,6 +449,24 @@ class DetachesTest {
         assertThat(link.inStepAt.isAfter(saved)).isTrue();
         assertThat(status.phase()).isEqualTo(Phase.DETACHED);
         assertThat(status.notes().getLast()).contains("the writes since the detach had one copy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void butItWaitsForTheOperatorUnlessAnAgentSawThatNothingWasWrittenSince(boolean watched) {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch saved = link.epoch;
+        move.run(DETACH).settle().links().forEach(each -> each.lastWrittenAlone = watched ? each.epoch : null);
+        link.epoch = saved;
+
+        MigrationStatus status = move.restart(link.old).settle().status();
+
+        assertThat(link.epoch).isEqualTo(saved);
+        assertThat(status.busy()).isFalse();
+        assertThat(status.blockers().getFirst().toString()).contains("from before the detach", "start FILE");
+        assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+        assertThat(move.rules.actions()).contains("writes_may_be_lost");
     }
 
     @Test

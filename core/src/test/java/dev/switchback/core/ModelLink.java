@@ -21,6 +21,7 @@ final class ModelLink {
     final ModelServer old;
     final ModelServer target;
     Epoch epoch = Epoch.NONE;
+    Epoch lastWrittenAlone = Epoch.NONE;
     List<Route> routes;
     List<Blocker> cutoverBlockers = List.of();
     List<String> endingKeys = List.of();
@@ -140,7 +141,8 @@ final class ModelLink {
                 false,
                 new ShardProgress(0, 0, 0, 0, 0, null, waiting),
                 old.up ? old.boot() : null,
-                old.up && !target.up ? epoch : null);
+                old.up && !target.up ? epoch : null,
+                lastWrittenAlone);
     }
 
     /** Whether the new store has yet to catch up from a detach. */

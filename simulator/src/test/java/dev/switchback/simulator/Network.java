@@ -87,6 +87,7 @@ final class Network {
             "linksWithEntries",
             "read",
             "probe",
+            "lastWrittenAlone",
             "mirrorEpochs",
             "unfinished",
             "build");

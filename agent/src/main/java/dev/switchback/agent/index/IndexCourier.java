@@ -97,7 +97,7 @@ public final class IndexCourier {
                 couriers.map(courier -> courier.rounds.next(patience)).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** For a courier that nobody else uses. It gives up once the layout has failed for as long as would suspend it. */
+    /** For a courier that nobody else uses. It fails once the layout has done so for as long as would suspend it. */
     void drainOnce() {
         retire();
         CompletableFuture<Done> drained = rounds.next(Backlog.LONGEST);
@@ -107,6 +107,9 @@ public final class IndexCourier {
             LockSupport.parkNanos(Patience.POLL.toNanos());
         }
         drained.cancel(false);
+        if (drained.isCompletedExceptionally()) {
+            throw StoreException.notReady(outage.lasting(Duration.ZERO).orElse("its backlog has not ended"));
+        }
     }
 
     /** Why writers are held up by the layout, if they are. */

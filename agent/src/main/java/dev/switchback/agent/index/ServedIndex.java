@@ -1,7 +1,6 @@
 package dev.switchback.agent.index;
 
 import dev.switchback.protocol.LayoutId;
-import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -40,7 +39,6 @@ final class ServedIndex {
     private final @Nullable BiPredicate<List<String>, Version> resender;
     private final @Nullable IndexSuccession succession;
     private volatile IndexOrders orders;
-    private volatile @Nullable IndexLayout released;
 
     ServedIndex(IndexOrders orders, Slicing slicing, SearchStore store, IntFunction<Feed> openFeed, Executor threads) {
         this(orders, slicing, store, openFeed, threads, null, null);
@@ -70,13 +68,6 @@ final class ServedIndex {
     }
 
     void obey(IndexOrders next) {
-        if (next.releasing() && !orders.releasing()) {
-            released = Optional.ofNullable(orders.serving())
-                    .map(Route::authority)
-                    .filter(id -> !orders.suspends(id))
-                    .flatMap(this::layout)
-                    .orElse(null);
-        }
         orders = next;
         succession().ifPresent(each -> each.predecessor().obey(next));
         couriers.entrySet().removeIf(entry -> {
@@ -192,11 +183,39 @@ final class ServedIndex {
                 .isPresent();
     }
 
-    /** A release ends the outbox, so the layout that stays first gets what is queued, unless it is down. */
-    void sendLastWrites(int shard) {
-        IndexLayout staying = released;
-        if (staying != null) {
+    /** A release ends the outbox, so this fails unless the layout that stays has every write, or no longer exists. */
+    void sendLastWrites(int shard) throws InterruptedException {
+        IndexLayout staying = orders.draining();
+        if (staying == null) {
+            return;
+        }
+        try {
+            if (feed(shard)
+                    .suspensions(staying.id())
+                    .standing()
+                    .filter(now -> now.overflows() > 0)
+                    .isPresent()) {
+                new IndexCatchUp(this, staying, List.of(shard)).allWrites();
+            }
             new IndexCourier(this, shard, staying, threads).drainOnce();
+        } catch (StoreException failed) {
+            if (!hasBeenDeleted(staying)) {
+                throw new StoreException(
+                        StoreException.Kind.UNREACHABLE,
+                        "store_unreachable",
+                        "the release waits until " + staying.concreteIndex() + " has the queued writes: "
+                                + failed.getMessage(),
+                        failed);
+            }
+        }
+    }
+
+    private boolean hasBeenDeleted(IndexLayout layout) {
+        try {
+            store.runs(layout);
+            return false;
+        } catch (StoreException e) {
+            return e.code().equals(SearchStore.INDEX_MISSING);
         }
     }
 

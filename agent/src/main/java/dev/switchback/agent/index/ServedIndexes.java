@@ -69,7 +69,8 @@ public final class ServedIndexes implements AutoCloseable {
                     List.of(),
                     true,
                     List.of(),
-                    Epoch.NONE));
+                    Epoch.NONE,
+                    null));
         }
     }
 

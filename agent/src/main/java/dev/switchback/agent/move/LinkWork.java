@@ -56,6 +56,7 @@ public final class LinkWork implements ShardOrLink {
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
     private final boolean detached;
+    private final DetachWitness witness;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
     private final OutboxDedupe dedupe = new OutboxDedupe();
@@ -84,6 +85,7 @@ public final class LinkWork implements ShardOrLink {
         this.post = lookout.post(ends.link(), ends.old().side().outbox()::linksWithEntries, () -> {
             var _ = ends.courier().tend(AgentReport.INTERVAL);
         });
+        this.witness = new DetachWitness(() -> ends.old().fences().lastWrittenAlone(), System::nanoTime);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -192,6 +194,7 @@ public final class LinkWork implements ShardOrLink {
 
     private List<Blocker> cutoverBlockers(SideLook old, SideLook next, Standing ofOld) {
         List<Blocker> blockers = new ArrayList<>(old.scriptsUnknownTo(next));
+        blockers.addAll(SideLook.differing(old.uncarried(), next.uncarried()));
         if (ofOld.fences().stream().anyMatch(Standing.Fence::authority)) {
             blockers.addAll(ends.next().side().obstaclesToCutover());
         }
@@ -323,6 +326,7 @@ public final class LinkWork implements ShardOrLink {
             ends.resolver().keepRunning();
         }
         if (detached) {
+            witness.glance();
             refreshes.recomputeIfDue();
             if (!sequencesGathered) {
                 gatherSequences(orders);
@@ -419,6 +423,11 @@ public final class LinkWork implements ShardOrLink {
                 .map(LinkWork::oldStoreRefuses)
                 .or(() -> ends.resolver().trouble().map(LinkWork::commitInDoubt))
                 .or(() -> ofNew);
+    }
+
+    @Override
+    public @Nullable Epoch lastWrittenAlone() {
+        return witness.lastWrittenAlone();
     }
 
     @Override

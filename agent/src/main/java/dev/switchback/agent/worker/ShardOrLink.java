@@ -72,4 +72,9 @@ public interface ShardOrLink extends Sessions {
     default long lostCommits() {
         return 0;
     }
+
+    /** As {@link dev.switchback.protocol.orders.ShardReport#lastWrittenAlone}. */
+    default @Nullable Epoch lastWrittenAlone() {
+        return null;
+    }
 }

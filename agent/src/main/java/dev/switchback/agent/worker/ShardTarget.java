@@ -207,7 +207,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 seen.released(),
                 progress,
                 seen.oldBoot(),
-                seen.oldEpoch()));
+                seen.oldEpoch(),
+                shard.lastWrittenAlone()));
     }
 
     /** A rollback is done before the names are back, so this tells of them for as long as they are not. */

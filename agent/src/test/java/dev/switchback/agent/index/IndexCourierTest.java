@@ -2,6 +2,7 @@ package dev.switchback.agent.index;
 
 import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.agent.traffic.Pending;
 import dev.switchback.protocol.Epoch;
@@ -16,10 +17,12 @@ import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.Suspensions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,6 +60,35 @@ class IndexCourierTest {
 
         drain().join();
         assertThat(bulks).containsExactly(List.of("a"), List.of("b"), List.of("c"));
+    }
+
+    @Test
+    void aReleaseKeepsTheOutboxUntilTheIndexHasItAlsoOnAnAgentThatHasJustStarted() throws InterruptedException {
+        outbox.add(entry("a", OPEN_DOOR));
+        Suspensions none = fake(Suspensions.class, Map.of("standing", _ -> Optional.empty()));
+        Feed feed = fake(Feed.class, Map.of("take", this::take, "clear", this::clear, "suspensions", _ -> none));
+        IndexOrders release = new IndexOrders(
+                "staff",
+                "people",
+                null,
+                new Epoch(6),
+                List.of(),
+                index.orders().serving(),
+                List.of(),
+                List.of(),
+                true,
+                List.of(),
+                Epoch.NONE,
+                LAYOUT);
+        ServedIndex down = IndexOutageTest.index(feed, fake(SearchStore.class, Map.of()), LAYOUT);
+        ServedIndex restarted = IndexOutageTest.index(feed, fake(SearchStore.class, Map.of("write", this::send)));
+        down.obey(release);
+        restarted.obey(release);
+
+        assertThatThrownBy(() -> down.sendLastWrites(0)).hasMessageContaining("queued writes");
+        restarted.sendLastWrites(0);
+
+        assertThat(bulks).containsExactly(List.of("a"));
     }
 
     @Test
@@ -124,7 +156,8 @@ class IndexCourierTest {
                 List.of(),
                 false,
                 List.of(),
-                Epoch.NONE));
+                Epoch.NONE,
+                null));
         List<Feed.Entry> both = List.of(entry("a", OPEN_DOOR), entry("b", OPEN_DOOR));
 
         adopting.courier(0, adopted).send(both);

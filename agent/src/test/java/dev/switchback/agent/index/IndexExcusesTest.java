@@ -109,6 +109,7 @@ class IndexExcusesTest {
                 List.of(),
                 false,
                 List.of(steps),
-                Epoch.NONE);
+                Epoch.NONE,
+                null);
     }
 }

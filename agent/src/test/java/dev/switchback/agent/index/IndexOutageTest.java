@@ -284,7 +284,8 @@ public class IndexOutageTest {
                 List.of(),
                 false,
                 List.of(),
-                Epoch.NONE);
+                Epoch.NONE,
+                null);
         Slicing oneShard =
                 new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
         return new ServedIndex(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);

@@ -133,7 +133,8 @@ public final class Views {
                 removable.getOrDefault(true, List.of()),
                 index.releasing(),
                 index.suspensions().stream().map(SuspendedLayout::step).toList(),
-                index.seen().getFirst().lastSwitch());
+                index.seen().getFirst().lastSwitch(),
+                index.draining().orElse(null));
     }
 
     private static List<String> agentsOf(State state, Dataset dataset, ShardRecord shard) {

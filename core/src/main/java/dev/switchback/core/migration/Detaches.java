@@ -179,7 +179,10 @@ public final class Detaches {
         String state = "if store " + dataset.store().name() + " lost nothing, run: "
                 + Next.detachWithStatement(dataset.running().name());
         if (dataset.running().detach() != null) {
-            return "upgrade the agents, and it is readmitted; or, " + state;
+            return dataset.shards().stream().anyMatch(link -> Links.hasGoneBack(dataset, link))
+                    ? "restore its latest backup from after the detach; or, to give up the writes since the detach and get the earlier ones from store "
+                            + dataset.running().plan().store() + ", run: switchback start FILE; or, " + state
+                    : "upgrade the agents, and it is readmitted; or, " + state;
         }
         if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
             return "restore a backup of the old server and wait for the readmit; or, " + state;

@@ -17,6 +17,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.DirectSql;
 import java.util.List;
 import java.util.Objects;
@@ -52,17 +53,20 @@ final class Reattachments {
                     "an earlier release's agents cannot catch a detached store up",
                     "upgrade the agents"));
         }
-        blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));
+        blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !Links.hasGoneBack(dataset, link)));
         Gates.require(blockers);
         Outcome.Question question = new Outcome.InspectReattach(
                 Inspection.OfReattach.of(dataset.name(), dataset.store(), migration.orders())
                         .under(directSql));
         return Outcome.onceAnswered(
-                question, findings, _ -> Outcome.changed(message, attach(draft, dataset, migration, null)));
+                question,
+                findings,
+                _ -> Outcome.changed(
+                        message, noteEarlierDisks(draft, dataset, attach(draft, dataset, migration, null))));
     }
 
     /** Lifts a detach that some old server may not apply, and makes it again once each has been given what it lacks. */
-    static void advance(Draft draft, Dataset dataset) {
+    static void advance(Draft draft, Dataset dataset, List<ShardReport> reports) {
         if (!dataset.moving() || dataset.logIsBehind()) {
             return;
         }
@@ -70,7 +74,10 @@ final class Reattachments {
         Migration.Detach detach = migration.detach();
         Migration.Detach.Then again = migration.detachAgain();
         List<String> held = dataset.namesOf(link -> Links.isHeld(dataset, link));
-        if (detach != null && !held.isEmpty() && !Agents.awaitUpgrade(draft.state())) {
+        if (detach != null
+                && !held.isEmpty()
+                && !Agents.awaitUpgrade(draft.state())
+                && !mayLackWritesSince(detach, dataset, reports)) {
             lift(draft, dataset, detach, held);
         } else if (again != null && held.isEmpty()) {
             Epoch epoch = Detaches.begin(draft, dataset, migration.withDrainFirst(true), again);
@@ -83,6 +90,20 @@ final class Reattachments {
         }
     }
 
+    /** Such a server waits for a later disk, or for an operator's {@code start}. An agent's word covers all of a server's links. */
+    private static boolean mayLackWritesSince(Migration.Detach detach, Dataset dataset, List<ShardReport> reports) {
+        List<Integer> unwritten = reports.stream()
+                .filter(report -> report.lastWrittenAlone() != null
+                        && !detach.epoch().isAfter(report.ordersEpoch())
+                        && detach.epoch().isAfter(report.lastWrittenAlone()))
+                .map(report -> dataset.slicing().link(report.shard()).from())
+                .toList();
+        return dataset.shards().stream()
+                .filter(link -> Links.hasGoneBack(dataset, link))
+                .anyMatch(link -> !unwritten.contains(
+                        dataset.slicing().link(link.number()).from()));
+    }
+
     private static void lift(Draft draft, Dataset dataset, Migration.Detach detach, List<String> held) {
         Migration migration = dataset.running();
         Epoch epoch = attach(draft, dataset, migration, detach.then());
@@ -93,13 +114,7 @@ final class Reattachments {
                 epoch,
                 ShardBlockers.names(held) + ": the old server may lack writes that store "
                         + migration.plan().store() + " has, and is readmitted first");
-        noteLoss(
-                draft,
-                dataset,
-                epoch,
-                link -> Links.isDetached(dataset, link),
-                "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
-                        + " and are lost unless a later disk is restored");
+        noteEarlierDisks(draft, dataset, epoch);
         if (MoveSuspensions.hasHadOneCopy(draft.state(), dataset)) {
             noteLoss(
                     draft,
@@ -133,6 +148,17 @@ final class Reattachments {
                         link.intent().suspendingSince(detachedAt, MoveSuspensions.trustedRunAlone(link), next));
         draft.emit(new Event.MigrationSet(migration.reattached(new Migration.Reattach(epoch, detachAgain))));
         Detaches.forgetFacts(draft, dataset, _ -> true);
+        return epoch;
+    }
+
+    private static Epoch noteEarlierDisks(Draft draft, Dataset dataset, Epoch epoch) {
+        noteLoss(
+                draft,
+                dataset,
+                epoch,
+                link -> Links.isDetached(dataset, link),
+                "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
+                        + " and are lost unless a later disk is restored");
         return epoch;
     }
 }

@@ -52,7 +52,8 @@ public final class Reports {
             }
             Milestones.pass(draft, before);
             Optional.ofNullable(draft.state().datasets().get(before.name()))
-                    .ifPresent(dataset -> Reattachments.advance(draft, dataset));
+                    .ifPresent(dataset ->
+                            Reattachments.advance(draft, dataset, byDataset.getOrDefault(before.name(), List.of())));
         }
         Moves.advance(draft);
     }

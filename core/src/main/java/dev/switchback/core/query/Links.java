@@ -76,6 +76,11 @@ public final class Links {
                 && detach.epoch().isAfter(facts.epoch());
     }
 
+    /** Whether the link has reported the detach, and its old server is now held, on an earlier disk or an empty one. */
+    public static boolean hasGoneBack(Dataset dataset, ShardRecord link) {
+        return isDetached(dataset, link) && isHeld(dataset, link);
+    }
+
     public static String latestRun(Dataset dataset, ShardRecord link) {
         return dataset.lostSchema(link) ? EMPTIED : link.servers().oldBoot();
     }

@@ -83,6 +83,14 @@ public record Index(
         return leaving.stream().filter(layout -> layout.step() == step).toList();
     }
 
+    /** The layout that a release leaves to its team, while some shard may have writes queued for it. */
+    public Optional<IndexLayout> draining() {
+        return leavingAt(Leaving.Step.UNATTACHED).reversed().stream()
+                .filter(each -> releasing() && each.kept() && each.awaited() && each.migration() == null)
+                .map(Leaving::layout)
+                .findFirst();
+    }
+
     /** The layouts that this migration has sent out, and that are still written or awaited. */
     public List<Leaving> leavingFor(String sender) {
         return leaving.stream()

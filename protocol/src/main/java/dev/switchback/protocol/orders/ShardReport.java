@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ordersEpoch the {@link ShardOrders#epoch} that the agent held when it looked
  * @param oldBoot for a link whose old server answered, the name of that server's run, also when {@code facts} is absent
  * @param oldEpoch the highest epoch on that run's disk, if the look could not join it with the new server's
+ * @param lastWrittenAlone for a detached link whose old server the agent watched until it stopped serving: it took no write at a later epoch
  */
 public record ShardReport(
         String dataset,
@@ -22,7 +23,8 @@ public record ShardReport(
         boolean released,
         ShardProgress progress,
         @Nullable String oldBoot,
-        @Nullable Epoch oldEpoch) {
+        @Nullable Epoch oldEpoch,
+        @Nullable Epoch lastWrittenAlone) {
 
     public ShardReport(
             String dataset,
@@ -33,6 +35,6 @@ public record ShardReport(
             boolean released,
             ShardProgress progress,
             @Nullable String oldBoot) {
-        this(dataset, shard, look, ordersEpoch, facts, released, progress, oldBoot, null);
+        this(dataset, shard, look, ordersEpoch, facts, released, progress, oldBoot, null, null);
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasing the shards are to hold nothing of this index; {@code attached} is then empty
  * @param suspensions one for each attached layout that has ever been suspended
  * @param lastSwitch the epoch of the latest switch that has been reported. A fence before it was taken back by a restore.
+ * @param draining at a release, the layout that each shard must send its queued writes first
  */
 public record IndexOrders(
         String name,
@@ -37,11 +38,23 @@ public record IndexOrders(
         List<IndexLayout> kept,
         boolean releasing,
         List<IndexSuspension> suspensions,
-        Epoch lastSwitch) {
+        Epoch lastSwitch,
+        @Nullable IndexLayout draining) {
 
     public IndexOrders afterSwitch(Epoch reported) {
         return new IndexOrders(
-                name, dataset, store, epoch, attached, serving, dropped, kept, releasing, suspensions, reported);
+                name,
+                dataset,
+                store,
+                epoch,
+                attached,
+                serving,
+                dropped,
+                kept,
+                releasing,
+                suspensions,
+                reported,
+                draining);
     }
 
     public Optional<IndexSuspension> suspension(LayoutId layout) {

@@ -1,6 +1,7 @@
 package dev.switchback.simulator.stores;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
@@ -25,6 +26,14 @@ record MemoryFences(MemorySide side) implements Fences {
                 .map(fence -> new Standing.Fence(fence.epoch, fence.authority, fence.alone, fence.declined))
                 .toList();
         return Optional.of(new Standing(side.disk().isValid(link), link.readmit, link.reconciling, fences, "{}", "{}"));
+    }
+
+    @Override
+    public Optional<Epoch> lastWrittenAlone() {
+        return read().filter(now -> now.valid() && now.alone())
+                .map(_ -> side.disk().versions.values().stream()
+                        .map(Version::epoch)
+                        .reduce(Epoch.NONE, Epoch::max));
     }
 
     @Override

@@ -29,6 +29,9 @@ public interface SearchStore {
     /** A page of such documents is no danger to the cluster's memory, or to an agent's. */
     int SMALL_DOCUMENT_CHARS = 4096;
 
+    /** A failure's code: the cluster has answered that it has no such index or alias. */
+    String INDEX_MISSING = "index_missing";
+
     /**
      * One version of one document.
      *

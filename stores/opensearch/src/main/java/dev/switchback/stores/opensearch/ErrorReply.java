@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
 record ErrorReply(int status, JsonNode error) {
-    static final String INDEX_MISSING = "index_missing";
+    static final String INDEX_MISSING = SearchStore.INDEX_MISSING;
     static final int REQUEST_TOO_LARGE = 413;
     static final String INCOMPLETE = "search_incomplete";
 

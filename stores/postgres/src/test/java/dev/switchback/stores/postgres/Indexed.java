@@ -124,7 +124,8 @@ final class Indexed {
                         List.of(),
                         attached.isEmpty(),
                         List.of(),
-                        Epoch.NONE),
+                        Epoch.NONE,
+                        null),
                 Rig.PATIENT);
     }
 }

@@ -208,4 +208,19 @@ class WholeDatabaseTest {
             assertThat(rig.start().fill().faults()).isEmpty();
         }
     }
+
+    @Test
+    void aKeyThatDoesNotReadBackIsRefusedWheneverItComes() throws SQLException {
+        String odd = "INSERT INTO search VALUES ('a & (b & c)')";
+        try (MoveRig rig = MoveRig.ofGroup("CREATE TABLE search (query tsquery PRIMARY KEY);" + odd)) {
+            assertThatThrownBy(rig::start).hasMessageContaining("public.search");
+            rig.old.alter("UPDATE search SET query = query::text::tsquery");
+            rig.start().fill();
+
+            assertThatThrownBy(() -> rig.wrapped(odd)).hasMessageContaining("reads back");
+            Rig.served(rig.cutOver().wrapped("INSERT INTO search VALUES ('d & e')"));
+            assertThatThrownBy(() -> rig.wrapped(odd)).hasMessageContaining("reads back");
+            assertThat(rig.old.texts("TABLE search")).hasSize(2);
+        }
+    }
 }

@@ -68,6 +68,27 @@ public record Group(Layout layout) {
         refusals.throwIfAny();
     }
 
+    /** Reads each table whose key has a type that may not print exactly. From {@code start} on, such a write is refused. */
+    public static void refuseUnreadableKeys(Session session, Names names, Mapping group, Refusals refusals) {
+        for (MappedTable table : group.tables()) {
+            for (Column column : new RowKey(names, table).doubtfulColumns()) {
+                String query = new SqlTemplate()
+                        .with("table", table.name())
+                        .with("type", column.baseType())
+                        .with("readsBack", RowKey.readsBack(column))
+                        .render("catalog/group#has_unreadable_key");
+                if (session.plainQuery(query, row -> row.getBoolean(1)).getFirst()) {
+                    refusals.add(
+                            "unsupported_table",
+                            "a key of " + table.name()
+                                    + " reads back from its text as another value, so its row cannot move",
+                            "run UPDATE %1$s SET %2$s = %2$s::text::%3$s, or give the table another primary key"
+                                    .formatted(table.name(), column.quoted(), column.baseType()));
+                }
+            }
+        }
+    }
+
     private static void refuseFlaw(Table table, Refusals refusals) {
         Table.Flaw flaw = flawOf(table);
         if (flaw != null) {

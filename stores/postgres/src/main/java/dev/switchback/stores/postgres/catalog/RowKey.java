@@ -149,13 +149,33 @@ public record RowKey(Names names, MappedTable table) {
             default -> SORTED_AS_JSON.contains(type) && !type.equals("bpchar") ? value : value + "::text";
         };
         String code = names.code();
-        if (isHashed() || SORTED_AS_JSON.contains(type)) {
+        if (!printsExactly(column)) {
+            return List.of(
+                    code + ".spelled(" + spelled + ", " + readsBack(column) + ", " + Sql.literal(table.name()) + ")");
+        } else if (isHashed() || SORTED_AS_JSON.contains(type)) {
             return List.of(spelled);
         } else if (type.equals("uuid")) {
             return List.of(code + ".half(" + value + ", 1)", code + ".half(" + value + ", 9)", spelled);
         }
         return List.of(
                 code + ".rank(" + (TIMES.contains(type) ? "extract(epoch FROM " + value + ")" : value) + ")", spelled);
+    }
+
+    /** Those of the key's columns whose text may stand for another value, by which no row would be found. */
+    public List<Column> doubtfulColumns() {
+        return keyColumns().stream().filter(column -> !printsExactly(column)).toList();
+    }
+
+    /** A condition on {@code t}. */
+    public static String readsBack(Column column) {
+        return "t.%1$s::%2$s = t.%1$s::text::%2$s".formatted(column.quoted(), column.baseType());
+    }
+
+    private static boolean printsExactly(Column column) {
+        return SORTED_AS_JSON.contains(column.baseType())
+                || TIMES.contains(column.baseType())
+                || ALSO_HASHED.contains(column.baseType())
+                || isCaseless(column);
     }
 
     private String decoded() {
@@ -176,11 +196,7 @@ public record RowKey(Names names, MappedTable table) {
 
     private static List<Column> hashable(List<Column> columns) {
         return columns.stream()
-                .filter(column -> column.deterministic()
-                        && (SORTED_AS_JSON.contains(column.baseType())
-                                || TIMES.contains(column.baseType())
-                                || ALSO_HASHED.contains(column.baseType())
-                                || isCaseless(column)))
+                .filter(column -> column.deterministic() && printsExactly(column))
                 .toList();
     }
 

@@ -34,7 +34,9 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             "move_2_loans",
             "move_2_refreshes");
 
-    private static final List<String> TO_MOVE_3 = List.of();
+    private static final List<String> TO_MOVE_3 = List.of(
+            // One step a line, in the order in which they run.
+            "move_3_alone");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3));

@@ -10,6 +10,7 @@ import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
@@ -166,7 +167,10 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                         seen.shapeChanged()
                                 && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
                                         .holdsUpAnUpgradeOf(stamp)),
-                awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of()));
+                awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
+                awaitsCutover(seen) && move.transplant().takesWholeDatabase()
+                        ? ExtensionRows.digests(session)
+                        : Map.of()));
     }
 
     private boolean awaitsCutover(Seen seen) {

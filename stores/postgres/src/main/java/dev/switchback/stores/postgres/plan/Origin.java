@@ -93,6 +93,9 @@ record Origin(
                                     + ", and a move would reset it",
                             "enable it alike on every partition, and tell them apart by TG_TABLE_NAME"));
         }
+        if (ofAGroup) {
+            Group.refuseUnreadableKeys(session, real, old, refusals);
+        }
         Remarks remarks = new Remarks();
         new BoundValues(session).check(old, refusals, remarks);
         Remainder remainder = Remainder.read(session, request.layout(), refusals, remarks);

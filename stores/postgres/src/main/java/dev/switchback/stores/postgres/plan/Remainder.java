@@ -1,7 +1,10 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.postgres.catalog.Definition;
+import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.catalog.WholeDatabase.Preparation;
 import dev.switchback.stores.postgres.catalog.WholeDatabase.View;
@@ -11,13 +14,18 @@ import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.List;
+import java.util.Map;
 
 /** What moves although no table needs it. That is nothing, unless the dataset is a whole database. */
-record Remainder(List<Definition.Address> objects, List<View> views, List<Preparation> preparations) {
+record Remainder(
+        List<Definition.Address> objects,
+        List<View> views,
+        List<Preparation> preparations,
+        Map<Blocker, String> extensionRows) {
 
     static Remainder read(Session session, Layout layout, Refusals refusals, Remarks remarks) {
         if (!WholeDatabase.isHeldBy(layout)) {
-            return new Remainder(List.of(), List.of(), List.of());
+            return new Remainder(List.of(), List.of(), List.of(), Map.of());
         }
         WholeDatabase database = new WholeDatabase(session);
         if (database.hasLargeObjects()) {
@@ -37,7 +45,7 @@ record Remainder(List<Definition.Address> objects, List<View> views, List<Prepar
                         "the rows of the materialized view " + view.name()
                                 + " are not copied: the other store computes them, after the copy and after each REFRESH",
                         "if they must stay exactly as they are, keep them in a table"));
-        return new Remainder(database.objects(), views, database.preparations());
+        return new Remainder(database.objects(), views, database.preparations(), ExtensionRows.digests(session));
     }
 
     List<String> viewNames() {
@@ -54,6 +62,10 @@ record Remainder(List<Definition.Address> objects, List<View> views, List<Prepar
     }
 
     void requirePrepared(Session inNew, Refusals refusals) {
+        if (!extensionRows.isEmpty()) {
+            SideLook.differing(extensionRows, ExtensionRows.digests(inNew))
+                    .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
+        }
         WholeDatabase database = new WholeDatabase(inNew);
         List<Preparation> held = preparations.isEmpty() ? List.of() : database.preparations();
         preparations.stream()

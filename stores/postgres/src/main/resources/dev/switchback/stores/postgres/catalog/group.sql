@@ -11,6 +11,10 @@ WHERE c.relkind IN ('r', 'p') AND c.relpersistence <> 't' AND NOT c.relispartiti
           AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))
 ORDER BY 1
 
+-- name: has_unreadable_key
+SELECT CASE WHEN typtype = 'e' THEN false ELSE EXISTS (SELECT FROM ${table} t WHERE NOT (${readsBack})) END
+FROM pg_type WHERE oid = pg_typeof(NULL::${type})
+
 -- name: drop_indexes
 -- Those that a move has given the tables whose own keys do not order their rows.
 DO $switchback$

@@ -87,7 +87,7 @@ BEGIN
     _slices := ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k);
   END IF;
   _open := ${code}.enter_slices(true, _slices);
-  _ignored := ${code}.admit_writer(_open);
+  _ignored := concat(${code}.admit_writer(_open), CASE WHEN (_open[1]).alone THEN ${code}.note_written_alone() END);
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
@@ -380,6 +380,8 @@ END $switchback$;
         WHEN NOT _atomic AND ${isPlain} AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
         THEN 'group' ELSE 'routed' END, true);
     END IF;
+  ELSE
+    _ignored := ${code}.note_written_alone();
   END IF;
 
 -- name: after_read

@@ -98,6 +98,7 @@ END $switchback$;
 -- what is then written there.
 CREATE FUNCTION ${code}.require_unaltered(_wrote_others boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM ${code}.require_only_members() WHERE _wrote_others;
   IF NOT _wrote_others AND current_setting('track_counts')::boolean AND NOT EXISTS (
     SELECT FROM unnest('{pg_class, pg_attribute, pg_depend, pg_constraint, pg_type, pg_enum, pg_proc, pg_trigger}'::regclass[]) id
     WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen.move;
 
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -79,9 +80,19 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .template()
                         .with("advance", new SqlTemplate().render("model/skips#advance"))
                         .render("move/move_sequences#functions")
+                + "\n" + blueprint.template().render("move/move_alone#functions")
+                + (blueprint.isOfAGroup() ? "\n" + outsiders() : "")
                 + (WholeDatabase.isHeldBy(blueprint.old().layout())
                         ? "\n" + blueprint.template().render("move/move_loans#functions")
                         : "");
+    }
+
+    private String outsiders() {
+        return blueprint
+                .template()
+                .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
+                .with("ofExtensions", ExtensionRows.query())
+                .render("move/move_outsiders#functions");
     }
 
     public String functions() {

@@ -72,6 +72,7 @@ public final class GroupCode implements RecordCode {
         return template.with("descriptions", Sql.literal(Json.text(members)))
                 .with("names", Sql.textArray(blueprint.tableNames()))
                 .with("query", new Group(blueprint.old().layout()).query())
+                .with("moving", blueprint.move() != null)
                 .render(READS + "members");
     }
 

@@ -75,7 +75,7 @@ BEGIN
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate',
-    'checks_every_commit', current_setting('synchronous_standby_names') <> ''
+    'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
@@ -94,6 +94,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $swit
 DECLARE
   _writer text := pg_current_xact_id_if_assigned();
 BEGIN
+${requireOnlyMembers}
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM ${code}.require_no_rewrite(tables) FROM ${state}.state;
   END IF;

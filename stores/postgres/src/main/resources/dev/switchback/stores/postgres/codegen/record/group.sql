@@ -33,6 +33,16 @@ RETURN CASE _value WHEN '-Infinity' THEN 'null' WHEN 'Infinity' THEN 'false' WHE
 CREATE FUNCTION ${code}.half(_value uuid, _from integer) RETURNS bigint STABLE
 RETURN ('x' || encode(substr(uuid_send(_value), _from, 8), 'hex'))::bit(64)::bigint # (1::bigint << 63);
 
+-- A row is looked up by its key's text. One that is not found so would count as deleted in both stores, also by verification.
+CREATE FUNCTION ${code}.spelled(_text text, _reads_back boolean, _table text) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF ${moving} AND NOT _reads_back THEN
+    RAISE feature_not_supported USING HINT = 'Write the value as its text reads, with a cast to text and back.',
+      MESSAGE = format('switchback: a key of %s reads back from its text as another value, so its row cannot move', _table);
+  END IF;
+  RETURN _text;
+END $switchback$;
+
 -- name: reading
 -- Follows a read of the table, which has locked it. One that was rewritten after the snapshot looks empty.
 CREATE FUNCTION ${code}.require_seen(_name text, _found boolean) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
