@@ -177,6 +177,18 @@ class CommandsTest {
     }
 
     @Test
+    void aRollbackIsUnderWayUntilTheNamesAreBack() {
+        Scenario scenario = Scenario.approved();
+        scenario.shards.get(1).contractBlockers = List.of(Blocker.of(Blocker.RENAMING, "SQL still uses the new t", ""));
+        scenario.run(new Command.Rollback(SPLIT, false, false, false, false, false));
+        assertThat(scenario.settle().status().busy()).isTrue();
+        assertThat(scenario.status().phase()).isEqualTo(MigrationStatus.Phase.ROLLBACK);
+
+        scenario.shards.get(1).contractBlockers = List.of();
+        assertThat(scenario.settle().status().busy()).isFalse();
+    }
+
+    @Test
     void aMigrationThatWasRemovedStartsAgainUnderANewIdentity() {
         Scenario scenario = Scenario.approved();
         LayoutId first = scenario.orders().migration().layout().id();

@@ -46,13 +46,13 @@ public final class MigrationStanding {
         if (orders.stage() != MigrationOrders.Stage.MIRRORING) {
             return orders.stage() == MigrationOrders.Stage.CONTRACTING ? Phase.CONTRACT : Phase.ROLLBACK;
         }
-        return ladder.phase();
+        return dataset.isRenaming() ? Phase.ROLLBACK : ladder.phase();
     }
 
     /** Whether some store has work left that needs no operator. */
     boolean storesAtWork() {
         return switch (orders.stage()) {
-            case MIRRORING -> ladder.storesAtWork();
+            case MIRRORING -> ladder.storesAtWork() || dataset.isRenaming();
             case CONTRACTING -> dataset.shards().stream().anyMatch(this::stillContracting);
             case DISCARDING, DETACHED -> migration.removing() || !dataset.everyShardReported();
         };

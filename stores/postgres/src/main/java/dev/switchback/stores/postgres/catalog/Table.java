@@ -136,7 +136,7 @@ public record Table(
 
     record Flaw(String why, String next) {}
 
-    record Partition(String name, boolean leaf) {}
+    public record Partition(String name, boolean leaf) {}
 
     /** A {@code key} is unique, over columns that are never null. */
     record Index(List<String> columns, boolean key, boolean primary) {}

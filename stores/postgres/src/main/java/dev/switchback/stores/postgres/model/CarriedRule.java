@@ -87,10 +87,8 @@ public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step
     }
 
     public boolean isIn(Session session) {
-        return isIn(session, rule);
-    }
-
-    public static boolean isIn(Session session, Rule rule) {
-        return Described.of(session, rule).filter(Described::plain).isPresent();
+        return Described.of(session, rule)
+                .filter(found -> found.plain() || List.of("p", "u", "x").contains(found.type()))
+                .isPresent();
     }
 }

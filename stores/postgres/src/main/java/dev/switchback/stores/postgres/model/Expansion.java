@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -119,6 +120,9 @@ public record Expansion(
                     table.foreignKeys(),
                     each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
             forTheCopy.append(table.indexIfMissing(key));
+            // A right on a partition would pass its table's policies, and outlast a REVOKE on that.
+            forTheCopy.append(DefaultPrivileges.revokeOn(
+                    table.partitions().stream().map(each -> "TABLE " + each.name()).toList()));
             // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
             for (String leaf : table.leaves()) {
                 if (!session.isTrue(

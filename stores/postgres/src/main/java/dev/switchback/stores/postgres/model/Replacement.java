@@ -1,5 +1,9 @@
 package dev.switchback.stores.postgres.model;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Map;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
@@ -24,6 +28,9 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
             .with("pair", new SqlTemplate().render("shard/replace#pair"))
             .with("reach", Definitions.template().with("reached", "?::text[]").render("shard/replace#reach"));
 
+    private static final Pattern SCHEMA_OF_INDEX =
+            Pattern.compile("(?<=^ALTER INDEX IF EXISTS )(?:(?:\"[^\"]*+\")++|[^.]++)");
+
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     public record Part(String label, String definition, boolean arbiter) {
         /** A rule that is NOT VALID takes no scan. */
@@ -44,6 +51,18 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
     public String stagingSchema() {
         return Sql.identifier(Objects.requireNonNull(
                 SqlText.mentions(staged).iterator().next().schema()));
+    }
+
+    /** The statement that has changed a definition of the named table, for the other. A rule is only dropped. */
+    public String forWaitingTable(FactKey changed, @Nullable String make) {
+        String name = Sql.identifier(changed.name());
+        String made = Objects.toString(make, "");
+        return switch (changed.kind()) {
+            case "index" -> "DROP INDEX IF EXISTS " + stagingSchema() + "." + name + ";";
+            case "constraint" -> "ALTER TABLE " + staged + " DROP CONSTRAINT IF EXISTS " + name + ";";
+            case "option of" -> SCHEMA_OF_INDEX.matcher(made).replaceFirst(Matcher.quoteReplacement(stagingSchema()));
+            default -> SqlText.renamed(made, Map.of(table, staged));
+        };
     }
 
     public static List<Part> partsOf(Session session, String table) {

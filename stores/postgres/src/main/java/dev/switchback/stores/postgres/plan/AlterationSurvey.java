@@ -209,7 +209,10 @@ final class AlterationSurvey {
     /** The earlier amendments' rules stay in, for a shard that has yet to be given them. */
     private void carryToWaitingTable(Replacement pair, List<OnShard> shards, Alteration earlier) {
         List<Rule> gained = shards.stream()
-                .flatMap(shard -> shard.gainedRules().stream())
+                .flatMap(shard -> Stream.concat(
+                        shard.gainedRules().stream(),
+                        shard.definitions().changes().stream()
+                                .filter(changed -> changed.key().isRule() && changed.now() != null)))
                 .filter(rule -> rule.holder().equals(pair.table()))
                 .map(rule -> new Rule(pair.staged(), rule.kind(), rule.name()))
                 .filter(rule -> !comesWithItsColumn(rule))

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class RedefinitionSurvey {
     private static final String AS_IT_IS = "";
     private static final Set<String> BELONGINGS = Set.of("owner", "rights for", "comment on");
-    private static final Pattern SCHEMA_OF_INDEX =
-            Pattern.compile("(?<=^ALTER INDEX IF EXISTS )(?:(?:\"[^\"]*+\")++|[^.]++)");
 
     private final Inspection.OfAmendment request;
     private final Set<String> kept;
@@ -217,16 +215,18 @@ final class RedefinitionSurvey {
         }
     }
 
+    /** A rule that has changed under its name is dropped here, and then carried like one that was gained. */
     private void giveToReplacement(Replacement replacement, Redefined change) {
-        String staging = Sql.identifier(Staging.schemaOf(request.plan().dataset()));
-        String planned = Objects.toString(change.make(), AS_IT_IS);
-        String make = switch (change.kind()) {
-            case "index" -> "DROP INDEX IF EXISTS " + staging + "." + Sql.identifier(change.name()) + ";";
-            case "option of" -> SCHEMA_OF_INDEX.matcher(planned).replaceFirst(Matcher.quoteReplacement(staging));
-            default -> SqlText.renamed(planned, Staging.stagedNames(List.of(replacement)));
-        };
         FactKey key = new FactKey(replacement.staged(), change.kind(), change.name());
-        fresh.add(new Redefinition(number(), true, key, replacement.staged(), change.now(), make, false));
+        String make = replacement.forWaitingTable(key, change.make());
+        String now = change.now();
+        if (key.isRule() && now != null && now.startsWith("PRIMARY KEY")) {
+            // The mirror cannot do without it for a moment.
+            make += "ALTER TABLE %s ADD CONSTRAINT %s %s;".formatted(key.holder(), Sql.identifier(key.name()), now);
+        } else if (key.isRule()) {
+            now = null;
+        }
+        fresh.add(new Redefinition(number(), true, key, replacement.staged(), now, make, false));
     }
 
     private void requireInTheOldTableToo(Replacement replacement, Redefined change) {

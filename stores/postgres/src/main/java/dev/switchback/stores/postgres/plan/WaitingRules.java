@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import java.util.Optional;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
@@ -26,11 +27,22 @@ record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColu
         }
         Table waiting = Table.require(session, pair.staged());
         CarriedRule whole = CarriedRule.of(new Rule(waiting.name(), kind, name), on(waiting, name, gained))
+                .or(() -> underTheLock(waiting, name, gained))
                 .orElse(null);
         if (whole == null || !suits(waiting, gained)) {
             return List.of();
         }
         return whole.index() != null && waiting.partitioned() ? byPartitions(waiting, name, gained) : List.of(whole);
+    }
+
+    /** For a primary key, an exclusion or a deferrable rule. Writers wait for its index, as they would on the named table. */
+    private static Optional<CarriedRule> underTheLock(Table waiting, String name, CarriedRule.Described rule) {
+        if (waiting.partitioned() || !List.of("p", "u", "x").contains(rule.type())) {
+            return Optional.empty();
+        }
+        String add = "ALTER TABLE %s ADD CONSTRAINT %s %s;".formatted(waiting.name(), Sql.identifier(name), rule.definition());
+        return Optional.of(new CarriedRule(
+                new Rule(waiting.name(), "constraint", name), null, List.of(new CarriedRule.Step(add, false))));
     }
 
     /** A partitioned table's index cannot be built concurrently, but it takes over those that its partitions have. */

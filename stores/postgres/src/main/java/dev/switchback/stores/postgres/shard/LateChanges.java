@@ -1,70 +1,114 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Conversions;
 import dev.switchback.stores.postgres.model.Replacement;
-import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.Uncarried.Change;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
- * Gives the old tables, for {@code rollback --all}, the changes to the new ones that no amendment could carry. With no mirror
- * to help, that takes a scan under the lock. Otherwise the application would lose a column or a rule that it has come to use.
+ * Gives the old tables, for {@code rollback --all}, all that is {@link Uncarried} because {@code amend} refuses some of it. With no
+ * mirror to help, that takes a scan under the lock.
  */
 record LateChanges(Session session, Names names, List<Replacement> replacements) {
 
-    /** They are read while our functions stand, and must run once our triggers have gone. */
+    /** They are read under the lock while our functions stand, and must run in that transaction once our triggers have gone. */
     String statements() {
-        Changes changes = new Changes(session, names);
-        Map<String, String> waiting = Staging.stagedNames(replacements);
-        List<Changes.Column> columns = changes.found().columns().stream()
-                .filter(column -> waiting.containsKey(column.relation()) && column.now() != null)
-                .toList();
-        List<String> script = new ArrayList<>(List.of(Unamended.renaming(
-                columns.stream()
-                        .filter(column -> column.was() != null)
-                        .map(column -> new Changes.Column(
-                                Objects.requireNonNull(waiting.get(column.relation())), column.was(), column.now()))
-                        .toList(),
-                Changes.Column::was,
-                Changes.Column::now)));
-        List<Changes.Redefined> gained = changes.gainedRules();
-        List<Changes.Redefined> redefined = changes.definitions();
+        return Sql.lines(replacements, this::statementsFor);
+    }
 
-        Definitions qualifying = new Definitions(session, List.of(), List.of());
-        for (Replacement each : replacements) {
-            redefined.stream()
-                    .filter(change ->
-                            change.holder().equals(each.table()) && change.key().isOfAColumn())
-                    .forEach(change -> script.add(SqlText.renamed(Objects.toString(change.make(), ""), waiting)));
-            Object added = columns.stream()
-                    .filter(column -> column.relation().equals(each.table()) && column.was() == null)
-                    .map(Changes.Column::now)
-                    .toArray(String[]::new);
-            Object key =
-                    MappedTable.ownKey(Table.require(session, each.table())).toArray(String[]::new);
-            script.addAll(session.texts(
-                    Replacement.SCOPE.render("shard/swap#copy_columns"), each.table(), each.staged(), added, key));
-            qualifying.attachments(each.table()).stream()
-                    .filter(rule -> rule.valid() && rule.kind().compareTo(Attachment.Kind.FOREIGN_KEY) < 0)
-                    .filter(rule -> hasGained(gained, rule.relation(), rule) && !hasGained(gained, each.staged(), rule))
-                    .forEach(rule -> script.add(SqlText.renamed(rule.sql(), waiting)));
+    private String statementsFor(Replacement pair) {
+        List<Changes.Column> renamed = renamedColumns(pair);
+        // Under their earlier names, a definition reads differently only if it has changed.
+        session.execute(Unamended.renaming(renamed, Changes.Column::now, Changes.Column::was));
+        List<Change> changes = new Uncarried(session, names).changes().stream()
+                .filter(change -> change.holder().equals(pair.table()))
+                .toList();
+        List<String> rules = namesOf(changes, change -> change.key().isRule());
+        List<String> added = namesOf(changes, change -> change.kind().equals("column"));
+
+        List<String> script = new ArrayList<>();
+        changes.stream()
+                .filter(change -> change.key().isRule() || change.now() == null)
+                .forEach(change -> script.add(forWaitingTable(pair, change)));
+        script.addAll(session.texts(
+                Replacement.SCOPE.render("shard/way_back#add_columns"), pair.table(), pair.staged(), added.toArray(String[]::new)));
+        script.add(copyValues(pair, added));
+        Replacement.attachments(session, List.of(pair.table())).stream()
+                .filter(rule -> rule.valid() && rule.kind().compareTo(Attachment.Kind.FOREIGN_KEY) < 0)
+                .filter(rule -> rule.relation().equals(pair.table()) && rules.contains(rule.name()))
+                .forEach(rule -> script.add(SqlText.renamed(rule.sql(), Map.of(pair.table(), pair.staged()))));
+        changes.stream()
+                .filter(change -> !change.key().isRule() && change.now() != null)
+                .forEach(change -> script.add(forWaitingTable(pair, change)));
+        for (String table : List.of(pair.table(), pair.staged())) {
+            script.add(Unamended.renaming(
+                    renamed.stream().map(column -> new Changes.Column(table, column.was(), column.now())).toList(),
+                    Changes.Column::was,
+                    Changes.Column::now));
         }
-        qualifying.restoreSearchPath();
         return Sql.script(script);
     }
 
-    private static boolean hasGained(List<Changes.Redefined> gained, String table, Attachment rule) {
-        return gained.stream()
-                .anyMatch(each -> each.holder().equals(table) && each.name().equals(rule.name()));
+    /** An added column that has taken a renamed one's name counts as renamed from a spare one. */
+    private List<Changes.Column> renamedColumns(Replacement pair) {
+        List<Changes.Column> columns = new Changes(session, names).found().columns().stream()
+                .filter(column -> column.relation().equals(pair.table()) && column.now() != null)
+                .toList();
+        List<Changes.Column> renamed = new ArrayList<>();
+        for (Changes.Column column : columns) {
+            if (column.was() != null) {
+                renamed.add(column);
+            } else if (columns.stream().anyMatch(other -> Objects.equals(other.was(), column.now()))) {
+                renamed.add(new Changes.Column(pair.table(), "switchback hides " + renamed.size(), column.now()));
+            }
+        }
+        return renamed;
+    }
+
+    private static String forWaitingTable(Replacement pair, Change change) {
+        if (change.kind().equals("NOT NULL on") && change.now() != null) {
+            return "ALTER TABLE %s ALTER %s SET NOT NULL;".formatted(pair.staged(), Sql.identifier(change.name()));
+        }
+        // An identity goes with the name.
+        return change.kind().equals("identity of") ? "" : pair.forWaitingTable(change.key(), change.make());
+    }
+
+    private String copyValues(Replacement pair, List<String> added) {
+        List<Table.Column> columns = Table.require(session, pair.table()).columns().stream()
+                .filter(column -> added.contains(column.name()) && !column.generated())
+                .toList();
+        if (columns.isEmpty()) {
+            return "";
+        }
+        Table waiting = Table.require(session, pair.staged());
+        List<Table.Column> key = MappedTable.ownKey(waiting).stream().map(waiting::column).toList();
+        Conversions conversions = new Conversions(replacements);
+        String block = new SqlTemplate()
+                .with("waiting", pair.staged())
+                .with("named", pair.table())
+                .with("assignments", Sql.list(columns, column -> column.quoted() + " = n." + column.quoted()))
+                .with("sameRow", Sql.join(" AND ", key, part -> "w.%s = %s::%s%s".formatted(
+                        part.quoted(), conversions.convert(pair.table(), part, "n." + part.quoted()), part.type(), part.collate())))
+                .with("namedText", Sql.literal(pair.table()))
+                .with("columnsText", Sql.literal(Sql.list(columns, Table.Column::name)))
+                .render("shard/way_back#copy_values");
+        return "DO " + Sql.literal(block) + ";";
+    }
+
+    private static List<String> namesOf(List<Change> changes, Predicate<Change> wanted) {
+        return changes.stream().filter(wanted).map(Change::name).toList();
     }
 }

@@ -45,6 +45,9 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
 
     private static final Duration WAITS_OF_A_TURN = Duration.ofMillis(200);
 
+    /** After so many, a rollback keeps its place in the queue. Writers whose transactions overlap leave no gap. */
+    private static final int POLITE_TURNS = 3;
+
     private record Standing(boolean verified, boolean settled) {}
 
     /** Where the names are, if they should be elsewhere. */
@@ -73,9 +76,8 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
     /** Gives the names to the tables that wait. */
     void run(Installed installed) {
         Expansion expansion = Objects.requireNonNull(installed.expansion());
-        if (!expansion.swapped()) {
-            OlderSnapshots.requireNone(datasetShard, installed);
-        }
+        OlderSnapshots.requireNone(datasetShard, installed);
+        new SwappedRights(installed.tables()).requireNoOpenChange(datasetShard);
         List<String> locked = TableSwap.toLock(datasetShard, installed.tables(), expansion);
         datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
             if (due(installed, session.records(template().render("shard/shard#routes"), Route.class))
@@ -98,7 +100,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         code.prepare(session, blueprint);
         Facts.inherit(session, names);
         // Planned now, so that the application does not wait for that.
-        session.execute(stamp.statements(names) + template().fill("SELECT count(*) FROM ${code}.facts()"));
+        session.execute(stamp.statements(names) + OlderSnapshots.noteSwap(names) + template().fill("SELECT count(*) FROM ${code}.facts()"));
         boolean sameRecords = FeedSources.showAlike(session, expansion.replacements());
         String tellIndexes = FeedSources.atSwap(
                 session, datasetShard, installed, expansion, migration().plan());
@@ -107,11 +109,13 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         TableSwapCheck marked = TableSwapCheck.of(session, expansion.replacements(), expansion);
         marked.require();
         TableSwap swap = marked.tableSwap();
+        String holdRights = swap.rights().holdAsTheyAre(session);
         SwapScript.Written script = SwapScript.of(swap, names);
         SpentCode spent = new SpentCode(names);
         String statements = Sql.script(List.of(
                 swap.lockViews(),
                 template.render("shard/swap#require_unchanged"),
+                holdRights,
                 script.statements(),
                 template.render("shard/swap#trade_marks"),
                 sameRecords ? template.render("shard/swap#same_records") : "",
@@ -124,15 +128,16 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 template.render("shard/swap#settle"),
                 code.seal(),
                 spent.setAside(session)));
-        commit(session, swap, locked, statements);
+        boolean insists = expansion.swapped() && attempt.number() >= POLITE_TURNS;
+        commit(session, swap, locked, statements, (insists ? attempt.insisting() : attempt).patience());
         spent.empty(session);
     }
 
-    private void commit(Session session, TableSwap swap, List<String> locked, String statements) {
-        int tries = Math.clamp(WAITS_OF_A_TURN.dividedBy(attempt.patience()), 1, MOST_TRIES);
+    private void commit(Session session, TableSwap swap, List<String> locked, String statements, Duration patience) {
+        int tries = Math.clamp(WAITS_OF_A_TURN.dividedBy(patience), 1, MOST_TRIES);
         session.execute("SAVEPOINT locking");
         for (int tried = 0; ; tried++) {
-            LockAttempt next = new LockAttempt(attempt.number() + tried, attempt.patience());
+            LockAttempt next = new LockAttempt(attempt.number() + tried, patience);
             try {
                 datasetShard.commitSwap(
                         session, swap.firstLocks(datasetShard, next), locked, LockMode.EVERYONE, next, statements);
@@ -149,16 +154,25 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
 
     private void requireFit(Session session, Expansion expansion, CodeVersion stamp) {
         MigrationOrders migration = migration();
-        stamp.requireNotAheadOf(migration.amendment());
+        if (!expansion.swapped()) {
+            stamp.requireNotAheadOf(migration.amendment());
+        }
+        // Fresh functions have yet to list the objects that the mark is taken over.
+        Facts.note(session, datasetShard.names());
         Standing standing = session.records(template().render("shard/swap#note_standing"), Standing.class)
                 .getFirst();
+        Uncarried uncarried = new Uncarried(session, datasetShard.names());
+        if (expansion.swapped() && (uncarried.hasRows() || !uncarried.definitions().isEmpty())) {
+            throw new StoreException(
+                    StoreException.Kind.CONTENDED, "contended", "the new tables have just been altered again", null);
+        }
         if (migration.stage() == MigrationOrders.Stage.DISCARDING) {
             return;
         }
         if (stamp.hasYetToFinish(migration.amendment()) || AttachedPartitions.areDue(session, datasetShard.names())) {
             throw StoreException.notReady("the waiting tables have yet to get an amendment, or a partition's rows");
         }
-        if (!standing.settled()) {
+        if (!expansion.swapped() && !standing.settled()) {
             throw ProblemException.refused("schema_changed", "a migrating table has been altered", "run amend");
         }
         if (!expansion.swapped() && !standing.verified()) {
@@ -214,6 +228,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
     }
 
     private SqlTemplate template() {
-        return datasetShard.names().template();
+        Names names = datasetShard.names();
+        return names.template().with("stagingName", Sql.literal(Sql.identifier(names.staging())));
     }
 }

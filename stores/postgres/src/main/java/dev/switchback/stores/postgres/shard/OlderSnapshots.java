@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -14,12 +16,20 @@ import java.util.List;
 final class OlderSnapshots {
     private OlderSnapshots() {}
 
-    /** Fails as contended while a transaction has a snapshot from before the verdict. */
+    /** For the functions that a swap makes, which unlike an amendment's come with no values. */
+    static String noteSwap(Names names) {
+        return names.template().render("shard/snapshots#note_swap");
+    }
+
+    /** Fails as contended while a transaction has a snapshot in which the waiting tables lack something. */
     static void requireNone(DatasetShard datasetShard, Installed installed) {
         SqlTemplate names = datasetShard.names().template();
-        String older = names.render("shard/snapshots#older");
-        SqlTemplate template = names.with("older", older);
-        try (Session session = datasetShard.server().brief()) {
+        String event = installed.swapped() ? "the old tables caught up" : "the verdict";
+        SqlTemplate since = names.with("event", Sql.literal(event))
+                .with("since", names.render(installed.swapped() ? "shard/snapshots#at_rollback" : "shard/snapshots#at_cutover"));
+        String older = since.render("shard/snapshots#older");
+        SqlTemplate template = since.with("older", older);
+        try (Session session = datasetShard.server().background()) {
             if (session.records(older, LockHolder.class).isEmpty() || !datasetShard.beginFrom(installed, session)) {
                 return;
             }
@@ -29,7 +39,7 @@ final class OlderSnapshots {
                 throw new StoreException(
                                 StoreException.Kind.CONTENDED,
                                 "contended",
-                                "a transaction has a snapshot from before the verdict",
+                                "a transaction has a snapshot from before " + event,
                                 null)
                         .heldUpBy(holders);
             }

@@ -81,6 +81,7 @@ final class SwapScript {
         // The plan's storage options must not go back to the old table.
         swap.replacements()
                 .forEach(each -> script.add(before.swapped() ? each.sameAccess(session) : each.likeness(session)));
+        script.add(ofEachPair(Replacement.SCOPE.render("shard/swap_rights#trim_partitions")));
         attached.stream()
                 .filter(each -> waitingNames.containsKey(each.table()) && moves(each))
                 .forEach(each -> script.add(drop(each)));
@@ -130,6 +131,7 @@ final class SwapScript {
         swap.foreignKeys().forEach(key -> script.add(key.add() + key.commentAgain()));
         script.add(ofEachPair(Replacement.SCOPE.render("shard/swap#publications")));
         script.add(UnvalidatedKeys.remember(names, swap));
+        script.add(swap.rights().passOn(session));
         // Last, because the statements above may need them.
         Stream.concat(swap.namedRelations().stream(), identities.stream())
                 .forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
@@ -200,6 +202,6 @@ final class SwapScript {
     }
 
     private String comments(String relation, String successor) {
-        return Sql.script(session.texts(Replacement.SCOPE.render("shard/replace#comments"), relation, successor));
+        return Sql.script(session.texts(Replacement.SCOPE.with("clearing", before.swapped()).render("shard/replace#comments"), relation, successor));
     }
 }

@@ -136,7 +136,7 @@ record TableSwap(
             List<String> tables,
             LockAttempt attempt,
             Expansion expansion,
-            String first) {
+            Runnable first) {
         TableSwapCheck unlocked = TableSwapCheck.of(session, expansion.replacements(), expansion);
         unlocked.require();
         session.execute(datasetShard.lock(
@@ -145,7 +145,8 @@ record TableSwap(
                         DatasetShard.LockMode.EVERYONE,
                         attempt)
                 + unlocked.tableSwap().lockViews()
-                + first);
+                + unlocked.tableSwap().rights().hold());
+        first.run();
         // Read afresh, because only now can nobody add to what hangs on the tables.
         TableSwapCheck locked = TableSwapCheck.of(session, expansion.replacements(), expansion);
         locked.require();
@@ -171,6 +172,13 @@ record TableSwap(
         return ((attempt.number() + attempt.number() / 4) % 2 == 0 ? lockViews() : "")
                 + datasetShard.sequencesFirst(
                         sequences.stream().map(Sequence::name).toList(), attempt);
+    }
+
+    SwappedRights rights() {
+        return new SwappedRights(Stream.concat(
+                        namedRelations().stream(),
+                        sequences.stream().filter(Sequence::identity).map(Sequence::name))
+                .toList());
     }
 
     /** LOCK would take their tables too. */

@@ -67,6 +67,12 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                         CODE,
                         fact + ", so Switchback's role could not point it at the other table",
                         "make that role a member of the owner's, and let both CREATE in the schema")));
+        if (!expansion.swapped()) {
+            tableSwap.rights().beyondReach(session()).forEach(fact -> blockers.add(Blocker.of(
+                    CODE,
+                    fact + ", and Switchback's role could not grant that again in its name",
+                    "make Switchback's role a member of that one, or have the owner grant the right instead")));
+        }
         for (Replacement each : tableSwap.replacements()) {
             each.ask(session(), "clashes").forEach(fact -> blockers.add(Blocker.of(CODE, fact, "change it in create")));
             blockers.addAll(session()

@@ -1,5 +1,9 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.postgres.codegen.drift.Facts;
+import java.util.List;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -51,6 +55,7 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
                 DeferredDrops.requireDrops(session, datasetShard.names());
             }
             amend(orders, migration, attempt);
+            requireEveryDefinition();
         } catch (ProblemException refused) {
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 throw refused;
@@ -62,12 +67,18 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     }
 
     private void amend(DatasetOrders orders, MigrationOrders migration, LockAttempt attempt) {
-        if (isAltered()) {
+        CodeVersion stamp = ask(lacks -> CodeVersion.read(lacks.session(), lacks.names()));
+        if (stamp.rulesOwed() || !ask(Uncarried::definitions).isEmpty()) {
+            int known = CodeVersion.numberOf(migration.amendment());
+            try (Session session = datasetShard.server().background()) {
+                session.execute(datasetShard.names().template().with("amendment", known).render("shard/way_back#unnumber"));
+            }
             Inspection.Amended found = survey.apply(orders);
             if (!found.layout().equals(migration.layout())) {
                 throw ProblemException.refused("schema_changed", "the new layout's record has changed", "run amend");
             }
-            Amendment own = new Amendment(CodeVersion.numberOf(migration.amendment()), found.structures());
+            // Restored controllers may know of fewer amendments than the shard has had.
+            Amendment own = new Amendment(Math.max(known, stamp.amendment()), found.structures());
             new Regeneration(datasetShard, orders.layout(), migration.layout(), null, own, true).run(attempt);
             carryValues();
             new CarriedRules(datasetShard).require(own, attempt);
@@ -78,16 +89,13 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         }
     }
 
-    private boolean isAltered() {
-        Names names = datasetShard.names();
-        try (Session session = datasetShard.server().background()) {
-            Expansion expansion = Installed.require(session, names).expansion();
-            return expansion != null
-                    && (session.isTrue(names.template().render("codegen/drift/amend#shape_changed"))
-                            || CarriedRules.ofNamedTables(session, names, expansion.replacements()).stream()
-                                    .anyMatch(rule -> !CarriedRule.isIn(session, rule))
-                            || new Changes(session, names)
-                                    .gainedRules().stream().anyMatch(rule -> expansion.replaces(rule.holder())));
+    private void requireEveryDefinition() {
+        List<FactKey> left = ask(Uncarried::definitions);
+        if (!left.isEmpty()) {
+            throw ProblemException.refused(
+                    "schema_changed",
+                    "the old tables cannot be given " + Sql.list(left, FactKey::label),
+                    "undo that change, and make it again after the rollback");
         }
     }
 
@@ -109,11 +117,11 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     }
 
     private void repair(DatasetOrders orders, LockAttempt attempt) {
-        if (!hasUnmirroredWrites()) {
+        if (!ask(Uncarried::hasRows)) {
             return;
         }
         try (Session session = datasetShard.server().background()) {
-            session.execute(datasetShard.names().template().render("shard/swap#reopen_round"));
+            session.execute(datasetShard.names().template().render("shard/way_back#reopen_round"));
         }
         PostgresMirror mirror = new PostgresMirror(datasetShard);
         mirror.beginRound(orders, attempt, MigrationOrders.RepairSource.NEW);
@@ -121,16 +129,14 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             // The store keeps the progress.
         }
         mirror.finishRound();
-        if (hasUnmirroredWrites()) {
+        if (ask(Uncarried::hasRows)) {
             throw StoreException.notReady("what was loaded into the new tables has yet to reach the old ones");
         }
     }
 
-    private boolean hasUnmirroredWrites() {
-        SqlTemplate template = datasetShard.names().template();
+    private <T> T ask(Function<Uncarried, T> question) {
         try (Session session = datasetShard.server().background()) {
-            return session.isTrue(template.with("sides", template.render("codegen/capture/bypasses#sides"))
-                    .render("shard/swap#has_unmirrored_writes"));
+            return question.apply(new Uncarried(session, datasetShard.names()));
         }
     }
 }

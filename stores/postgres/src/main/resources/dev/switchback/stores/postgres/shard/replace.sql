@@ -98,7 +98,7 @@ FROM pair, namesake c JOIN pg_attribute a USING (attnum),
 WHERE a.attrelid = old_id AND setting IS NOT NULL
 
 -- name: grants
--- Gives the second relation exactly the grants of the first, whatever default privileges it was made with.
+-- Gives the second relation exactly the grants that the owner has made on the first, whatever default privileges it was made with.
 WITH source AS (SELECT c.*, ?::text AS target FROM pg_class c WHERE c.oid = ?::regclass)
 SELECT format('DO %L;', format($do$
   DECLARE _role text;
@@ -116,7 +116,7 @@ SELECT format('DO %L;', format($do$
                              CASE WHEN x.is_grantable THEN ' WITH GRANT OPTION' END), E'\n')
     FROM (SELECT relacl, NULL UNION ALL SELECT attacl, attname FROM pg_attribute WHERE attrelid = source.oid AND NOT attisdropped) held(acl, name),
          aclexplode(held.acl) x
-    WHERE x.grantee <> relowner), '')
+    WHERE x.grantee <> relowner AND x.grantor = relowner), '')
 FROM source
 
 -- name: owners_rights
@@ -154,14 +154,17 @@ WHERE c.attidentity <> '' AND (a.attrelid, a.attname) = (new_id, c.name) AND a.a
   AND o.seqrelid = pg_get_serial_sequence(old_id::text, c.name)::regclass AND n.seqrelid = pg_get_serial_sequence(new_id::text, c.name)::regclass
 
 -- name: comments
--- Those of the first relation, and of the columns that the second has too.
+-- Those of the first relation, and of the columns that the second has too. At cutover the second keeps those that the plan gave it.
 WITH o AS (SELECT ?::regclass::oid AS id, ?::regclass::oid AS successor),
 piece(class, id, part) AS (
   SELECT 'pg_class'::regclass, id, 0 FROM o
   UNION ALL
   SELECT 'pg_class'::regclass, id, own.attnum FROM o, pg_attribute own JOIN pg_attribute other USING (attname)
   WHERE own.attrelid = id AND other.attrelid = successor AND own.attnum > 0)
-SELECT coalesce(${comments}, '')
+SELECT concat((SELECT string_agg(format('COMMENT ON %s IS NULL;', coalesce('COLUMN ' || id::regclass || '.' || quote_ident(attname), 'TABLE ' || id::regclass)), '')
+               FROM o JOIN pg_description ON (classoid, objoid) = ('pg_class'::regclass, successor)
+               LEFT JOIN pg_attribute ON (attrelid, attnum) = (successor, objsubid) WHERE id <> successor AND ${clearing}),
+              ${comments})
 
 -- name: drop_policies
 SELECT format('DROP POLICY %I ON %s;', polname, polrelid::regclass) FROM pg_policy WHERE polrelid = ANY (?::text[]::regclass[])

@@ -125,15 +125,16 @@ SELECT sum(hashtextextended(version, 0))::text FROM hanging, LATERAL (
   UNION ALL SELECT concat(objoid, xmin) FROM pg_description WHERE objoid = ANY (ids)) held(version)
 
 -- name: note_standing
--- Before the next functions are made, which know nothing of the verdict's facts.
+-- Before the next functions are made, which know nothing of the verdict's facts. Making them may open the waiting
+-- tables' schema to a backup's role, so the mark leaves that out.
 SELECT ${code}.verdict_stands() AS verified, ${code}.shape() = '' AS settled
-FROM ${code}.reading, set_config('switchback.catalog_mark', ${code}.catalog_mark(objects, words), true) mark,
+FROM ${code}.reading, set_config('switchback.catalog_mark', ${code}.catalog_mark(array_remove(objects, ${stagingName}::regnamespace::oid), words), true) mark,
      set_config('switchback.fingerprint', ${code}.fingerprint(), true) noted
 
 -- name: require_unchanged
 DO $switchback$
 BEGIN
-  IF (SELECT ${oldCode}.catalog_mark(objects, words) FROM ${oldCode}.reading) <> current_setting('switchback.catalog_mark')
+  IF (SELECT ${oldCode}.catalog_mark(array_remove(objects, ${stagingName}::regnamespace::oid), words) FROM ${oldCode}.reading) <> current_setting('switchback.catalog_mark')
      OR (${mark}) <> ${marked} THEN
     RAISE lock_not_available USING MESSAGE = 'the tables were altered while their swap waited for its lock';
   END IF;
@@ -181,39 +182,6 @@ END $switchback$;
 -- The step that raises the fences does nothing if another has come first.
 UPDATE ${state}.state SET epoch = ${epoch}
 WHERE NOT EXISTS (SELECT FROM ${state}.fences f WHERE f.epoch < (ARRAY[${epochs}])[slice + 1]);
-
--- name: has_unmirrored_writes
--- Whether writes may have gone past our triggers in the new tables alone, and no repair has taken them to the old ones.
-SELECT (SELECT in_new AND NOT in_old FROM (${sides}) sides)
-       AND (repair, verified_round, verdict_fingerprint) IS DISTINCT FROM ('NEW', round, ${code}.fingerprint())
-FROM ${state}.mirror
-
--- name: reopen_round
-UPDATE ${state}.mirror SET verified_round = round - 1, round_fingerprint = ''
-WHERE verified_round = round OR repair IS DISTINCT FROM 'NEW';
-
--- name: copy_columns
--- Gives the waiting table these columns of the named one, with their values. The other parameter is its key.
-${pair},
-added AS (
-  SELECT a.*, pg_get_expr(adbin, adrelid) AS expression
-  FROM pair, pg_attribute a LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-  WHERE attrelid = old_id AND attname = ANY (?::text[]))
-SELECT statement FROM pair, LATERAL (
-  SELECT 1, attnum, format('ALTER TABLE %s ADD IF NOT EXISTS %I %s%s%s;', new_id, attname, format_type(atttypid, atttypmod),
-                           ' COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation,
-                           CASE WHEN attgenerated <> '' THEN format(' GENERATED ALWAYS AS (%s) STORED', expression) END)
-  FROM added
-  UNION ALL
-  SELECT 2, 0, format('UPDATE %s w SET %s FROM %s n WHERE %s;', new_id, string_agg(format('%I = n.%1$I', attname), ', '), old_id,
-                      (SELECT string_agg(format('w.%I::text = n.%1$I::text', part), ' AND ') FROM unnest(?::text[]) part))
-  FROM added WHERE attgenerated = '' HAVING count(*) > 0
-  UNION ALL
-  SELECT 3, attnum, format('ALTER TABLE %s ALTER %I SET %s;', new_id, attname, setting)
-  FROM added, unnest(ARRAY[CASE attgenerated WHEN '' THEN 'DEFAULT ' || expression END,
-                           CASE WHEN attnotnull THEN 'NOT NULL' END]) setting
-  WHERE setting IS NOT NULL) step(turn, place, statement)
-ORDER BY turn, place
 
 -- name: validating
 -- The lock tells a swap whom to interrupt.

@@ -83,7 +83,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
         List<String> watched = blueprint.migration() == null ? List.of() : blueprint.tableNames();
         return String.join(
                 "\n",
-                blueprint.template().render("codegen/capture/bypasses#before_arming"),
+                withSides(blueprint.template()).render("codegen/capture/bypasses#before_arming"),
                 new Conditions(blueprint).functions(),
                 arming,
                 blueprint
@@ -93,9 +93,16 @@ public record UntriggeredWrites(Blueprint blueprint) {
                 "");
     }
 
+    /** Adds the queries that tell which tables, and which layouts, have changed unmirrored. */
+    public static SqlTemplate withSides(SqlTemplate names) {
+        SqlTemplate left = names.with("partitionHasLeft", names.render("codegen/capture/bypasses#partition_has_left"));
+        SqlTemplate tables = left.with("unmirrored", left.render("codegen/capture/bypasses#unmirrored"));
+        return tables.with("sides", tables.render("codegen/capture/bypasses#sides"));
+    }
+
     /** After a round of verification. */
     public static void forgetOnceEqual(Session session, Names names) {
-        session.execute(names.template().render("codegen/capture/bypasses#forget_once_equal"));
+        session.execute(withSides(names.template()).render("codegen/capture/bypasses#forget_once_equal"));
     }
 
     /** The fault, with the repair that keeps such writes if it is of differences. */
@@ -103,7 +110,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
         if (!fault.code().equals("differences") || !session.hasRelation(names.code() + ".bypassed")) {
             return fault;
         }
-        Sides sides = session.records(names.template().render("codegen/capture/bypasses#sides"), Sides.class)
+        Sides sides = session.records(withSides(names.template()).get("sides"), Sides.class)
                 .getFirst();
         String next = sides.inOld()
                 ? (sides.inNew() ? Remedies.REPAIR_FROM_EITHER : Remedies.REPAIR_FROM_OLD)

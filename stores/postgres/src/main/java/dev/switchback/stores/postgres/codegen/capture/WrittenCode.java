@@ -75,6 +75,7 @@ final class WrittenCode {
                     "decide",
                     template.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
                             .with("noteOldSide", noteOldSide())
+                            .with("waits", blueprint.sharesItsName(table))
                             .render(TEMPLATES + "new_table"));
         }
         return filled.with("collect", TriggerEvent.choose(this::collect)).render(TEMPLATES + "function");

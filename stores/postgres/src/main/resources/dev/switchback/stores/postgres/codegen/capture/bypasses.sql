@@ -161,10 +161,19 @@ END $switchback$;
     _ignored := ${code}.end_vetting(_bypass::refcursor);
   END IF;
 
+-- name: partition_has_left
+-- A condition on its mark p. A partition that is dropped or detached takes its rows along, and no trigger sees them go.
+(p.mark = 'left' OR NOT EXISTS (SELECT FROM pg_trigger WHERE oid = p.copy AND pg_partition_root(tgrelid) = to_regclass(p.relation)))
+
+-- name: unmirrored
+-- The tables whose rows may have changed in their own layout alone.
+SELECT relation FROM ${code}.bypassed UNION SELECT relation FROM ${state}.partition_marks p WHERE ${partitionHasLeft}
+
 -- name: before_arming
 DO $switchback$ BEGIN
   IF to_regclass(${codeName} || '.bypassed') IS NOT NULL THEN
     UPDATE ${state}.trigger_marks SET bypassed = true WHERE relation IN (TABLE ${code}.bypassed);
+    UPDATE ${state}.partition_marks p SET mark = 'left' WHERE ${partitionHasLeft};
   END IF;
 END $switchback$;
 
@@ -176,7 +185,7 @@ DO $switchback$ BEGIN
     ON CONFLICT (relation) DO UPDATE SET mark = excluded.mark;
   END IF;
   IF to_regproc(${codeName} || '.mark_new_partitions') IS NOT NULL THEN
-    DELETE FROM ${state}.partition_marks;
+    DELETE FROM ${state}.partition_marks WHERE mark <> 'left' OR relation <> ALL (${watched});
     PERFORM ${code}.mark_new_partitions();
   END IF;
 END $switchback$;
@@ -187,7 +196,7 @@ DO $switchback$ BEGIN
     RETURN;
   END IF;
   UPDATE ${state}.trigger_marks SET bypassed = false, mark = ${code}.capture_mark(to_regclass(relation))
-  WHERE relation IN (TABLE ${code}.bypassed) AND NOT EXISTS (SELECT FROM ${state}.differences)
+  WHERE relation IN (${unmirrored}) AND NOT EXISTS (SELECT FROM ${state}.differences)
     AND (SELECT verified_round = round AND verdict_fingerprint = ${code}.fingerprint() FROM ${state}.mirror);
   IF FOUND THEN
     DELETE FROM ${state}.partition_marks;
@@ -202,4 +211,4 @@ SELECT coalesce(bool_or(NOT is_new), false) AS in_old, coalesce(bool_or(is_new A
 FROM (SELECT swapped, (s.expansion -> 'record_keys' -> relation IS NOT NULL) <> (swapped AND EXISTS (
                SELECT FROM jsonb_array_elements(s.expansion -> 'replacements') r
                WHERE relation IN (r ->> 'table', r ->> 'staged'))) AS is_new
-      FROM ${code}.bypassed, ${state}.state s, coalesce((s.expansion #> '{handover, swapped}')::boolean, false) swapped) b, (SELECT bool_or(open) AS open FROM ${state}.fences) f
+      FROM (${unmirrored}) u, ${state}.state s, coalesce((s.expansion #> '{handover, swapped}')::boolean, false) swapped) b, (SELECT bool_or(open) AS open FROM ${state}.fences) f

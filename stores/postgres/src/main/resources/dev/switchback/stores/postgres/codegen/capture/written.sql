@@ -183,7 +183,8 @@ EXISTS (SELECT FROM (${keys}) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatc
     NULL;
   ELSIF ${code}.enter() THEN
 ${keyChangeCheck}
-    _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+    -- A table that waits for its name is out of the application's sight, so its keys decide nothing.
+    _side := CASE WHEN _named THEN 'new' WHEN ${waits} THEN 'shared' ELSE 'action' END;
   _old_side := _named;
   ${noteOldSide}
   ELSIF _named THEN

@@ -289,7 +289,8 @@ kind IN (${ofAColumn}) OR kind = 'constraint' AND concat(was, now) LIKE '%PRIMAR
 -- The layouts share all but the tables that contract drops, and a handover takes along what the replaced ones then have.
 CASE WHEN holder <> root THEN false
      WHEN holder = ANY (${droppedTables}) THEN kind NOT IN ('partition', 'setting', 'setting of', 'option of', 'statistics object')
-     WHEN holder = ANY (${replacedTables}) THEN kind IN ('default of', 'setting', 'setting of', 'option of') OR now IS NULL AND kind IN (${rules}) AND was NOT LIKE 'FOREIGN KEY%'
+     WHEN holder = ANY (${replacedTables}) THEN kind IN ('default of', 'setting', 'setting of', 'option of') OR was IS NOT NULL AND kind IN (${rules})
+       AND (was NOT LIKE 'FOREIGN KEY%' OR (kind, name) IN (SELECT p.kind, p.name FROM present p WHERE p.holder = ANY (${stagedTables})))
      WHEN holder = ANY (${oldTables}) THEN kind IN (${ofAColumn}) OR kind IN (${rules}) AND (was IS NULL OR holder = ANY (${narrowedTables}))
      WHEN holder = ANY (${stagedTables}) THEN kind IN ('rights for', 'owner', 'policy', 'row security') END
 

@@ -1,0 +1,38 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.stores.postgres.codegen.capture.UntriggeredWrites;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What has reached only the new tables since they took the names. Every way back asks this, and asks again under its lock. */
+record Uncarried(Session session, Names names) {
+    /**
+     * @param now null if it has been dropped
+     * @param make null if it takes a scan
+     */
+    record Change(String holder, String kind, String name, @Nullable String now, @Nullable String make) {
+        FactKey key() {
+            return new FactKey(holder, kind, name);
+        }
+    }
+
+    List<Change> changes() {
+        SqlTemplate template = names.template();
+        return session.records(
+                template.with("rules", template.render("codegen/drift/facts#rules"))
+                        .render("shard/way_back#uncarried_definitions"),
+                Change.class);
+    }
+
+    List<FactKey> definitions() {
+        return changes().stream().map(Change::key).toList();
+    }
+
+    boolean hasRows() {
+        return session.isTrue(UntriggeredWrites.withSides(names.template()).render("shard/way_back#has_uncarried_rows"));
+    }
+}

@@ -1,0 +1,57 @@
+-- What the old tables must be given before they get their names back.
+
+-- name: uncarried_definitions
+-- By content: a rule that has changed under its name is one of these. A foreign key or a NOT VALID check goes with
+-- the name, and so is carried by the swap itself.
+WITH pair AS (SELECT r ->> 'table' AS holder, r ->> 'staged' AS waiting
+              FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r),
+fact AS MATERIALIZED (SELECT * FROM ${code}.facts() WHERE definition IS NOT NULL),
+changed AS MATERIALIZED (TABLE ${code}.redefined)
+SELECT holder, kind, name, now, make FROM changed WHERE unsettled AND holder NOT IN (SELECT waiting FROM pair)
+UNION
+SELECT holder, kind, name, definition, make FROM fact JOIN pair USING (holder)
+WHERE kind IN (${rules}) AND definition !~ '^FOREIGN KEY| NOT VALID$'
+  AND (holder, kind, name) IN (SELECT holder, kind, name FROM changed UNION ALL SELECT holder, kind, name FROM ${code}.carried)
+  AND (waiting, kind, name) NOT IN (SELECT holder, kind, name FROM fact WHERE definition NOT LIKE '% NOT VALID')
+ORDER BY 1, 2, 3
+
+-- name: unnumber
+-- An amendment that the controllers do not know must not pass for their next one, which a shard takes only once.
+UPDATE ${code}.carried SET amendment = ${amendment} WHERE amendment > ${amendment};
+
+-- name: has_uncarried_rows
+-- Whether rows may have changed past our triggers in the new tables, and no repair has taken that to the old ones. If
+-- the same is true of an old table that the application can still write, only the operator can say which is right.
+SELECT (SELECT in_new FROM (${sides}) sides)
+       AND NOT EXISTS (SELECT FROM jsonb_array_elements(expansion -> 'doomed') old
+                       WHERE old ->> 'table' IN (${unmirrored})
+                         AND NOT expansion -> 'replacements' @> jsonb_build_array(jsonb_build_object('table', old -> 'table')))
+       AND (repair, verified_round, verdict_fingerprint) IS DISTINCT FROM ('NEW', round, ${code}.fingerprint())
+FROM ${state}.state LEFT JOIN ${state}.mirror ON true
+
+-- name: reopen_round
+UPDATE ${state}.mirror SET verified_round = round - 1, round_fingerprint = ''
+WHERE verified_round = round OR repair IS DISTINCT FROM 'NEW';
+
+-- name: add_columns
+-- Gives the waiting table these columns of the named one, empty. Their defaults and rules are definitions of their own.
+${pair}
+SELECT format('ALTER TABLE %s ADD IF NOT EXISTS %I %s%s%s;', new_id, attname, format_type(atttypid, atttypmod),
+              ' COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation,
+              CASE WHEN attgenerated <> '' THEN format(' GENERATED ALWAYS AS (%s) %s', pg_get_expr(adbin, adrelid),
+                                                       CASE attgenerated WHEN 's' THEN 'STORED' END) END)
+FROM pair, pg_attribute a LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+WHERE attrelid = old_id AND attname = ANY (?::text[]) ORDER BY attnum
+
+-- name: copy_values
+DECLARE
+  _missed bigint;
+BEGIN
+  UPDATE ${waiting} w SET ${assignments} FROM ${named} n WHERE ${sameRow};
+  GET DIAGNOSTICS _missed = ROW_COUNT;
+  _missed := (SELECT count(*) FROM ${named}) - _missed;
+  IF _missed <> 0 THEN
+    RAISE '% rows of % have no row with their key in the old table, which would lose their %; save those columns and drop them',
+      _missed, ${namedText}, ${columnsText};
+  END IF;
+END

@@ -1,0 +1,131 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.StoreException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever is done to a table while it has an old one's name, a rollback ends and keeps it. */
+class WayBackTest {
+    private static final String WIDEN = "ALTER TABLE orders ALTER id TYPE bigint";
+    private static final String DEFINITIONS = """
+            SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'orders'::regclass AND contype <> 'n'
+            UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'orders'::regclass
+            UNION ALL SELECT concat_ws(' ', attname, attnotnull, pg_get_expr(adbin, adrelid), col_description(attrelid, attnum))
+            FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+            WHERE attrelid = 'orders'::regclass AND attnum > 0 ORDER BY 1""";
+    private static final String CHANGES = """
+            ALTER TABLE orders DROP CONSTRAINT known, ADD CONSTRAINT known CHECK (status IN ('new', 'void')),
+              DROP CONSTRAINT once, ALTER status DROP NOT NULL, ALTER total SET NOT NULL, ALTER total DROP DEFAULT,
+              ADD CONSTRAINT apart EXCLUDE (total WITH =), VALIDATE CONSTRAINT positive;
+            DROP INDEX by_status; CREATE INDEX by_status ON orders (status, note); COMMENT ON COLUMN orders.total IS NULL""";
+
+    private final Rig rig = new Rig("""
+            CREATE TABLE orders (id integer PRIMARY KEY, status text NOT NULL CONSTRAINT known CHECK (status IN ('new', 'paid')),
+                                 total integer DEFAULT 1, note text, CONSTRAINT once UNIQUE (id, note));
+            CREATE INDEX by_status ON orders (status);
+            ALTER TABLE orders ADD CONSTRAINT positive CHECK (total > 0) NOT VALID;
+            COMMENT ON COLUMN orders.total IS 'cents';
+            CREATE TABLE visits (id integer, began timestamp, PRIMARY KEY (id, began));
+            INSERT INTO orders VALUES (1, 'new', 10), (11, 'new', 20), (21, 'new', 30);
+            INSERT INTO visits VALUES (1, '2026-12-01 09:00')""",
+            Json.MAPPER.readTree("{\"orders\": [\"id\"], \"visits\": [\"id\"]}")).adopt();
+
+    WayBackTest() throws SQLException {}
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void rulesAreCarriedByContent() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(CHANGES);
+        List<String> changed = rig.database.texts(DEFINITIONS);
+        rig.look();
+
+        assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);
+        assertThat(keyType()).isEqualTo("integer");
+    }
+
+    @Test
+    void andAlsoBesideARenamedColumnWhoseNameAnotherHasTaken() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(CHANGES + """
+                ; ALTER TABLE orders RENAME note TO memo; ALTER TABLE orders ADD note integer NOT NULL DEFAULT 7""");
+        List<String> changed = rig.database.texts(DEFINITIONS);
+
+        assertThat(rig.discard().database.texts(DEFINITIONS)).isEqualTo(changed);
+    }
+
+    @Test
+    void addedColumnsFindTheirRowsByAKeyThatPrintsOtherwise() throws SQLException {
+        rig.migrate(rig.draft("SET TimeZone = 'Asia/Tokyo';" + WIDEN + "; ALTER TABLE visits ALTER began TYPE timestamptz"));
+        rig.database.alter("ALTER TABLE visits ADD host text, ADD seen timestamptz DEFAULT now(); UPDATE visits SET host = 'Bo'");
+
+        assertThat(rig.discard().database.texts("SELECT host FROM visits WHERE seen IS NOT NULL")).containsExactly("Bo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsThatLeftWithTheirPartitionStayAway(boolean amended) throws SQLException {
+        rig.migrate(rig.draft("ALTER TABLE orders PARTITION BY RANGE (id) EVERY 10"));
+        rig.database.alter("DROP TABLE orders_10; ALTER TABLE orders DETACH PARTITION orders_20");
+        if (amended) {
+            rig.database.alter("ALTER TABLE orders ADD colour text");
+            rig.amend();
+        }
+        assertThat(rig.rollBack().database.texts("SELECT id FROM ONLY orders")).containsExactly("1");
+    }
+
+    @Test
+    void theNameWaitsForASnapshotOnlyIfThatWouldMissSomething() throws SQLException {
+        rig.migrate(rig.draft(WIDEN));
+        try (Connection report = rig.database.connectApplication()) {
+            Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            rig.rollBack();
+            Database.execute(report, "COMMIT");
+
+            rig.cutOver().database.alter("ALTER TABLE orders ADD colour text; UPDATE orders SET colour = 'red'");
+            Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            assertThatThrownBy(rig::rollBack)
+                    .isInstanceOfSatisfying(StoreException.class, held -> assertThat(held.holders()).hasSize(1));
+            Database.execute(report, "SELECT 1 / count(colour) FROM orders; COMMIT");
+        }
+        rig.upgrade();
+        assertThat(keyType()).isEqualTo("integer");
+    }
+
+    @Test
+    void aNewForeignKeyGoesBackWithTheName() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(
+                "CREATE TABLE coupons (id integer PRIMARY KEY); ALTER TABLE orders ADD coupon integer REFERENCES coupons");
+        String generation = "SELECT generation FROM switchback_things.state";
+        long amended = Long.parseLong(rig.amend().database.texts(generation).getFirst());
+
+        assertThat(rig.rollBack().database.texts(generation)).as("only the swap makes functions").containsExactly("" + (amended + 1));
+        assertThatThrownBy(() -> rig.database.write("UPDATE orders SET coupon = 7")).hasMessageContaining("orders_coupon_fkey");
+    }
+
+    @Test
+    void anAmendmentThatTheControllersHaveLostBarsNothing() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter("ALTER TABLE orders ADD colour text, ALTER total SET DEFAULT 2");
+        rig.amend().forgetAmendment().database.alter("UPDATE orders SET colour = 'red'; ALTER TABLE orders ALTER total SET DEFAULT 3");
+        List<String> changed = rig.database.texts(DEFINITIONS);
+
+        assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);
+        assertThat(keyType()).isEqualTo("integer");
+        assertThat(rig.discard().database.texts("SELECT colour FROM orders")).containsOnly("red");
+    }
+
+    private String keyType() throws SQLException {
+        return rig.database.texts("SELECT pg_typeof(id) FROM orders").getFirst();
+    }
+}
