@@ -19,8 +19,6 @@ refusals:
   - {says: publication feed is owned by postgres, as_superuser: CREATE PUBLICATION feed FOR TABLE orders}
   - {says: view theirs is owned by postgres, as_superuser: CREATE VIEW theirs AS SELECT id FROM orders}
   - {says: table theirs is owned by postgres, as_superuser: CREATE TABLE theirs (id integer REFERENCES orders)}
-  - says: the foreign key events_id_fkey of public.events cannot be added to a partitioned table
-    setup: CREATE TABLE events (id integer REFERENCES orders) PARTITION BY HASH (id)
   - says: the view public.v does not fit the new table
     setup: CREATE VIEW v AS SELECT total & 1 AS odd FROM orders
     alter: ALTER TABLE orders ALTER total TYPE numeric

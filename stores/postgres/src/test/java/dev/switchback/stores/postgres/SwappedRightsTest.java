@@ -15,8 +15,7 @@ class SwappedRightsTest {
     private static final String WIDEN = "ALTER TABLE orders ALTER id TYPE bigint";
 
     private final Rig rig = new Rig("""
-            CREATE TABLE orders (id integer PRIMARY KEY, note text); INSERT INTO orders VALUES (1, 'secret')""",
-            Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
+            CREATE TABLE orders (id integer PRIMARY KEY, note text); INSERT INTO orders VALUES (1, 'secret')""", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
 
     SwappedRightsTest() throws SQLException {
         rig.database.alter("REVOKE ALL ON orders FROM application");
@@ -34,7 +33,8 @@ class SwappedRightsTest {
                 ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO application; GRANT SELECT ON orders TO application;
                 ALTER TABLE orders ENABLE ROW LEVEL SECURITY""");
         rig.expand(rig.draft("ALTER TABLE orders PARTITION BY RANGE (id) EVERY 10"));
-        rig.database.alter("CREATE TABLE switchbacknew_things.later PARTITION OF switchbacknew_things.orders FOR VALUES FROM (900) TO (910)");
+        rig.database.alter(
+                "CREATE TABLE switchbacknew_things.later PARTITION OF switchbacknew_things.orders FOR VALUES FROM (900) TO (910)");
         rig.look();
         rig.copy().verify().cutOver();
 
@@ -45,7 +45,8 @@ class SwappedRightsTest {
 
     @Test
     void aRightKeepsItsGrantor() throws SQLException {
-        rig.database.alter("GRANT SELECT ON orders TO clerk WITH GRANT OPTION; SET ROLE clerk; GRANT SELECT ON orders TO application; RESET ROLE");
+        rig.database.alter(
+                "GRANT SELECT ON orders TO clerk WITH GRANT OPTION; SET ROLE clerk; GRANT SELECT ON orders TO application; RESET ROLE");
         rig.migrate(rig.draft(WIDEN)).rollBack().cutOver().database.write("TABLE orders");
 
         rig.database.alter("REVOKE SELECT ON orders FROM clerk CASCADE");
@@ -57,7 +58,8 @@ class SwappedRightsTest {
         rig.database.alter("GRANT SELECT ON orders TO application WITH GRANT OPTION");
         rig.database.write("GRANT SELECT ON orders TO clerk");
 
-        assertThatThrownBy(() -> rig.rehearse(rig.draft(WIDEN))).hasMessageContaining("application has passed on a right");
+        assertThatThrownBy(() -> rig.rehearse(rig.draft(WIDEN)))
+                .hasMessageContaining("application has passed on a right");
     }
 
     @Test
@@ -67,7 +69,9 @@ class SwappedRightsTest {
         try (Connection owner = rig.database.connectOwner()) {
             Database.execute(owner, "BEGIN; REVOKE SELECT (note) ON orders FROM application");
             assertThatThrownBy(rig::cutOver)
-                    .isInstanceOfSatisfying(StoreException.class, held -> assertThat(held.holders()).hasSize(1));
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            held -> assertThat(held.holders()).hasSize(1));
             Database.execute(owner, "COMMIT");
         }
         rig.cutOver();

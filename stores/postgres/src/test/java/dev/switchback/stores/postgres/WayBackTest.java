@@ -36,8 +36,7 @@ class WayBackTest {
             COMMENT ON COLUMN orders.total IS 'cents';
             CREATE TABLE visits (id integer, began timestamp, PRIMARY KEY (id, began));
             INSERT INTO orders VALUES (1, 'new', 10), (11, 'new', 20), (21, 'new', 30);
-            INSERT INTO visits VALUES (1, '2026-12-01 09:00')""",
-            Json.MAPPER.readTree("{\"orders\": [\"id\"], \"visits\": [\"id\"]}")).adopt();
+            INSERT INTO visits VALUES (1, '2026-12-01 09:00')""", Json.MAPPER.readTree("{\"orders\": [\"id\"], \"visits\": [\"id\"]}")).adopt();
 
     WayBackTest() throws SQLException {}
 
@@ -67,10 +66,13 @@ class WayBackTest {
 
     @Test
     void addedColumnsFindTheirRowsByAKeyThatPrintsOtherwise() throws SQLException {
-        rig.migrate(rig.draft("SET TimeZone = 'Asia/Tokyo';" + WIDEN + "; ALTER TABLE visits ALTER began TYPE timestamptz"));
-        rig.database.alter("ALTER TABLE visits ADD host text, ADD seen timestamptz DEFAULT now(); UPDATE visits SET host = 'Bo'");
+        rig.migrate(rig.draft(
+                "SET TimeZone = 'Asia/Tokyo';" + WIDEN + "; ALTER TABLE visits ALTER began TYPE timestamptz"));
+        rig.database.alter(
+                "ALTER TABLE visits ADD host text, ADD seen timestamptz DEFAULT now(); UPDATE visits SET host = 'Bo'");
 
-        assertThat(rig.discard().database.texts("SELECT host FROM visits WHERE seen IS NOT NULL")).containsExactly("Bo");
+        assertThat(rig.discard().database.texts("SELECT host FROM visits WHERE seen IS NOT NULL"))
+                .containsExactly("Bo");
     }
 
     @ParameterizedTest
@@ -96,7 +98,9 @@ class WayBackTest {
             rig.cutOver().database.alter("ALTER TABLE orders ADD colour text; UPDATE orders SET colour = 'red'");
             Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             assertThatThrownBy(rig::rollBack)
-                    .isInstanceOfSatisfying(StoreException.class, held -> assertThat(held.holders()).hasSize(1));
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            held -> assertThat(held.holders()).hasSize(1));
             Database.execute(report, "SELECT 1 / count(colour) FROM orders; COMMIT");
         }
         rig.upgrade();
@@ -105,19 +109,27 @@ class WayBackTest {
 
     @Test
     void aNewForeignKeyGoesBackWithTheName() throws SQLException {
-        rig.migrate(rig.draft(WIDEN)).database.alter(
-                "CREATE TABLE coupons (id integer PRIMARY KEY); ALTER TABLE orders ADD coupon integer REFERENCES coupons");
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter(
+                        "CREATE TABLE coupons (id integer PRIMARY KEY); ALTER TABLE orders ADD coupon integer REFERENCES coupons");
         String generation = "SELECT generation FROM switchback_things.state";
         long amended = Long.parseLong(rig.amend().database.texts(generation).getFirst());
 
-        assertThat(rig.rollBack().database.texts(generation)).as("only the swap makes functions").containsExactly("" + (amended + 1));
-        assertThatThrownBy(() -> rig.database.write("UPDATE orders SET coupon = 7")).hasMessageContaining("orders_coupon_fkey");
+        assertThat(rig.rollBack().database.texts(generation))
+                .as("only the swap makes functions")
+                .containsExactly("" + (amended + 1));
+        assertThatThrownBy(() -> rig.database.write("UPDATE orders SET coupon = 7"))
+                .hasMessageContaining("orders_coupon_fkey");
     }
 
     @Test
     void anAmendmentThatTheControllersHaveLostBarsNothing() throws SQLException {
         rig.migrate(rig.draft(WIDEN)).database.alter("ALTER TABLE orders ADD colour text, ALTER total SET DEFAULT 2");
-        rig.amend().forgetAmendment().database.alter("UPDATE orders SET colour = 'red'; ALTER TABLE orders ALTER total SET DEFAULT 3");
+        rig.amend()
+                .forgetAmendment()
+                .database
+                .alter("UPDATE orders SET colour = 'red'; ALTER TABLE orders ALTER total SET DEFAULT 3");
         List<String> changed = rig.database.texts(DEFINITIONS);
 
         assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.model;
 
-import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -10,6 +9,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
+import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -121,8 +121,9 @@ public record Expansion(
                     each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
             forTheCopy.append(table.indexIfMissing(key));
             // A right on a partition would pass its table's policies, and outlast a REVOKE on that.
-            forTheCopy.append(DefaultPrivileges.revokeOn(
-                    table.partitions().stream().map(each -> "TABLE " + each.name()).toList()));
+            forTheCopy.append(DefaultPrivileges.revokeOn(table.partitions().stream()
+                    .map(each -> "TABLE " + each.name())
+                    .toList()));
             // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
             for (String leaf : table.leaves()) {
                 if (!session.isTrue(

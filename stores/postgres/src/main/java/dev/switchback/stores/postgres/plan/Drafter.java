@@ -57,24 +57,12 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
                         .map(TableSpec::name)
                         .toList(),
                 List.of(),
-                settings(staging, create) + withForeignKeys(create, given),
+                settings(staging, create) + create,
                 altered.stream()
                         .map(spec -> new TableSpec(spec.name(), spec.recordKey(), TableSpec.Source.COLUMNS, null))
                         .toList(),
                 null,
                 null);
-    }
-
-    /** A partitioned table must declare its own. They would lock the real tables, so the rehearsal is the first to run them. */
-    private String withForeignKeys(String create, DraftedSql given) {
-        List<String> keys = given.clauses().stream()
-                .filter(DraftedSql.Clause::partitions)
-                .flatMap(clause -> Table.require(session, clause.typedTable()).foreignKeys().stream())
-                .map(key -> "ALTER TABLE %s ADD CONSTRAINT %s %s;"
-                        .formatted(
-                                shortName(key.table()), new DraftNames(session).quoted(key.name()), key.definition()))
-                .toList();
-        return keys.isEmpty() ? create : DraftedSql.of(create).followedBy(keys);
     }
 
     /** The settings that the statement would read and does not give itself, as it would find them. */

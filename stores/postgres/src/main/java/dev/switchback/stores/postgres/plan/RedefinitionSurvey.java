@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MoveOrders;
-import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Changes.Redefined;
 import dev.switchback.stores.postgres.model.Alteration;
@@ -12,7 +11,6 @@ import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Replacement;
-import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -22,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -121,7 +121,7 @@ public record Rehearsal(
         Remarks tableSwap = new Remarks();
         if (!replacements.isEmpty()) {
             // Of the real tables, because their copies have no views, triggers or keys that point at them.
-            TableSwapCheck check = TableSwapCheck.of(session, replacements, expansion);
+            TableSwapCheck check = TableSwapCheck.of(session, real, replacements, expansion);
             check.require();
             check.tryOut(id);
             tableSwap = check.remarks();

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.plan;
 
-import java.util.Optional;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
@@ -14,6 +13,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Works out how a waiting table gets an index or a constraint that the table with its name has gained. */
@@ -40,7 +40,8 @@ record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColu
         if (waiting.partitioned() || !List.of("p", "u", "x").contains(rule.type())) {
             return Optional.empty();
         }
-        String add = "ALTER TABLE %s ADD CONSTRAINT %s %s;".formatted(waiting.name(), Sql.identifier(name), rule.definition());
+        String add = "ALTER TABLE %s ADD CONSTRAINT %s %s;"
+                .formatted(waiting.name(), Sql.identifier(name), rule.definition());
         return Optional.of(new CarriedRule(
                 new Rule(waiting.name(), "constraint", name), null, List.of(new CarriedRule.Step(add, false))));
     }

@@ -33,9 +33,10 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
         List<Changes.Column> renamed = renamedColumns(pair);
         // Under their earlier names, a definition reads differently only if it has changed.
         session.execute(Unamended.renaming(renamed, Changes.Column::now, Changes.Column::was));
-        List<Change> changes = new Uncarried(session, names).changes().stream()
-                .filter(change -> change.holder().equals(pair.table()))
-                .toList();
+        List<Change> changes = new Uncarried(session, names)
+                .changes().stream()
+                        .filter(change -> change.holder().equals(pair.table()))
+                        .toList();
         List<String> rules = namesOf(changes, change -> change.key().isRule());
         List<String> added = namesOf(changes, change -> change.kind().equals("column"));
 
@@ -44,7 +45,10 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
                 .filter(change -> change.key().isRule() || change.now() == null)
                 .forEach(change -> script.add(forWaitingTable(pair, change)));
         script.addAll(session.texts(
-                Replacement.SCOPE.render("shard/way_back#add_columns"), pair.table(), pair.staged(), added.toArray(String[]::new)));
+                Replacement.SCOPE.render("shard/way_back#add_columns"),
+                pair.table(),
+                pair.staged(),
+                added.toArray(String[]::new)));
         script.add(copyValues(pair, added));
         Replacement.attachments(session, List.of(pair.table())).stream()
                 .filter(rule -> rule.valid() && rule.kind().compareTo(Attachment.Kind.FOREIGN_KEY) < 0)
@@ -55,7 +59,9 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
                 .forEach(change -> script.add(forWaitingTable(pair, change)));
         for (String table : List.of(pair.table(), pair.staged())) {
             script.add(Unamended.renaming(
-                    renamed.stream().map(column -> new Changes.Column(table, column.was(), column.now())).toList(),
+                    renamed.stream()
+                            .map(column -> new Changes.Column(table, column.was(), column.now()))
+                            .toList(),
                     Changes.Column::was,
                     Changes.Column::now));
         }
@@ -64,9 +70,10 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
 
     /** An added column that has taken a renamed one's name counts as renamed from a spare one. */
     private List<Changes.Column> renamedColumns(Replacement pair) {
-        List<Changes.Column> columns = new Changes(session, names).found().columns().stream()
-                .filter(column -> column.relation().equals(pair.table()) && column.now() != null)
-                .toList();
+        List<Changes.Column> columns = new Changes(session, names)
+                .found().columns().stream()
+                        .filter(column -> column.relation().equals(pair.table()) && column.now() != null)
+                        .toList();
         List<Changes.Column> renamed = new ArrayList<>();
         for (Changes.Column column : columns) {
             if (column.was() != null) {
@@ -94,14 +101,24 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
             return "";
         }
         Table waiting = Table.require(session, pair.staged());
-        List<Table.Column> key = MappedTable.ownKey(waiting).stream().map(waiting::column).toList();
+        List<Table.Column> key =
+                MappedTable.ownKey(waiting).stream().map(waiting::column).toList();
         Conversions conversions = new Conversions(replacements);
         String block = new SqlTemplate()
                 .with("waiting", pair.staged())
                 .with("named", pair.table())
                 .with("assignments", Sql.list(columns, column -> column.quoted() + " = n." + column.quoted()))
-                .with("sameRow", Sql.join(" AND ", key, part -> "w.%s = %s::%s%s".formatted(
-                        part.quoted(), conversions.convert(pair.table(), part, "n." + part.quoted()), part.type(), part.collate())))
+                .with(
+                        "sameRow",
+                        Sql.join(
+                                " AND ",
+                                key,
+                                part -> "w.%s = %s::%s%s"
+                                        .formatted(
+                                                part.quoted(),
+                                                conversions.convert(pair.table(), part, "n." + part.quoted()),
+                                                part.type(),
+                                                part.collate())))
                 .with("namedText", Sql.literal(pair.table()))
                 .with("columnsText", Sql.literal(Sql.list(columns, Table.Column::name)))
                 .render("shard/way_back#copy_values");

@@ -190,7 +190,7 @@ public record Looker(DatasetShard datasetShard) {
                                 : new Changes(session, datasetShard.names()).lastChange(null)));
     }
 
-    private static List<Blocker> cutoverBlockers(Session session, Seen seen) {
+    private List<Blocker> cutoverBlockers(Session session, Seen seen) {
         Expansion expansion = seen.installed().expansion();
         if (expansion == null || expansion.handover() == null || expansion.swapped() || seen.verifiedRound() == 0) {
             return List.of();
@@ -198,8 +198,9 @@ public record Looker(DatasetShard datasetShard) {
         return inTheWayOfSwapping(session, expansion);
     }
 
-    private static List<Blocker> inTheWayOfSwapping(Session session, Expansion expansion) {
-        List<Blocker> blockers = TableSwapCheck.of(session.begin(""), expansion.replacements(), expansion)
+    private List<Blocker> inTheWayOfSwapping(Session session, Expansion expansion) {
+        List<Blocker> blockers = TableSwapCheck.of(
+                        session.begin(""), datasetShard.names(), expansion.replacements(), expansion)
                 .blockers();
         session.commit("");
         return blockers;

@@ -75,7 +75,13 @@ final class MigrationEnding {
             String tellIndexes = FeedSources.atContract(session, datasetShard, installed, expansion, next);
             ReplacedTables replaced = ReplacedTables.of(session, datasetShard.names(), expansion);
             if (swapsNow) {
-                TableSwap.run(session, datasetShard, locked, attempt, expansion, () -> session.execute(requireVerdict + dropCode() + drop));
+                TableSwap.run(
+                        session,
+                        datasetShard,
+                        locked,
+                        attempt,
+                        expansion,
+                        () -> session.execute(requireVerdict + dropCode() + drop));
                 session.execute(replaced.drop());
                 Blueprint blueprint = datasetShard.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
@@ -144,17 +150,11 @@ final class MigrationEnding {
                 List<String> going = expansion.newTables().stream()
                         .map(Staging.traded(expansion.replacements())::of)
                         .toList();
-                TableSwap.run(
-                        session,
-                        datasetShard,
-                        locked,
-                        attempt,
-                        expansion,
-                        () -> {
-                            session.execute(salvage.ofRowsIn(going));
-                            String late = new LateChanges(session, datasetShard.names(), expansion.replacements()).statements();
-                            session.execute(dropCode() + late);
-                        });
+                TableSwap.run(session, datasetShard, locked, attempt, expansion, () -> {
+                    session.execute(salvage.ofRowsIn(going));
+                    String late = new LateChanges(session, datasetShard.names(), expansion.replacements()).statements();
+                    session.execute(dropCode() + late);
+                });
             } else {
                 // The new tables are closed, so the application need not be locked out while they are read.
                 session.execute(salvage.ofTables(expansion.newTables()));

@@ -93,20 +93,22 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         new UnvalidatedKeys(datasetShard).interrupt(session);
         datasetShard.keepFromAltering(session, locked, attempt);
         requireFit(session, expansion, stamp);
-        TableSwapCheck.of(session, expansion.replacements(), expansion).require();
+        TableSwapCheck.of(session, names, expansion.replacements(), expansion).require();
 
         CodeSwap code = new CodeSwap(names);
         Blueprint blueprint = blueprintAfterwards(session, installed, expansion);
         code.prepare(session, blueprint);
         Facts.inherit(session, names);
         // Planned now, so that the application does not wait for that.
-        session.execute(stamp.statements(names) + OlderSnapshots.noteSwap(names) + template().fill("SELECT count(*) FROM ${code}.facts()"));
+        session.execute(stamp.statements(names)
+                + OlderSnapshots.noteSwap(names)
+                + template().fill("SELECT count(*) FROM ${code}.facts()"));
         boolean sameRecords = FeedSources.showAlike(session, expansion.replacements());
         String tellIndexes = FeedSources.atSwap(
                 session, datasetShard, installed, expansion, migration().plan());
 
         SqlTemplate template = ofSwap(session, expansion, blueprint).with("amendment", stamp.amendment());
-        TableSwapCheck marked = TableSwapCheck.of(session, expansion.replacements(), expansion);
+        TableSwapCheck marked = TableSwapCheck.of(session, names, expansion.replacements(), expansion);
         marked.require();
         TableSwap swap = marked.tableSwap();
         String holdRights = swap.rights().holdAsTheyAre(session);
@@ -120,7 +122,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 template.render("shard/swap#trade_marks"),
                 sameRecords ? template.render("shard/swap#same_records") : "",
                 code.activate(blueprint),
-                expansion.after(script.handover()).store(names),
+                swap.expansionAfter(script.handover()).store(names),
                 script.handover().swapped()
                         ? template.with("digests", swap.digests()).render("shard/swap#note_digests")
                         : "",
@@ -162,7 +164,8 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         Standing standing = session.records(template().render("shard/swap#note_standing"), Standing.class)
                 .getFirst();
         Uncarried uncarried = new Uncarried(session, datasetShard.names());
-        if (expansion.swapped() && (uncarried.hasRows() || !uncarried.definitions().isEmpty())) {
+        if (expansion.swapped()
+                && (uncarried.hasRows() || !uncarried.definitions().isEmpty())) {
             throw new StoreException(
                     StoreException.Kind.CONTENDED, "contended", "the new tables have just been altered again", null);
         }
@@ -182,7 +185,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
 
     /** From the tables as they will be called, and with the identities and foreign keys that they will have. */
     private Blueprint blueprintAfterwards(Session session, Installed installed, Expansion expansion) {
-        TableSwap swap = TableSwap.read(session, expansion.replacements(), expansion);
+        TableSwap swap = TableSwap.read(session, datasetShard.names(), expansion.replacements(), expansion);
         TradedNames traded = Staging.traded(expansion.replacements());
         Keys.useOwnOperators(session, datasetShard.names(), installed.tables());
         Map<String, Table> present = Table.findAll(session, installed.tables()).stream()
@@ -190,6 +193,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         List<Table.ForeignKey> keys = present.values().stream()
                 .flatMap(table -> table.foreignKeys().stream())
                 .map(key -> swap.moves(key) ? key : traded.of(key))
+                .distinct()
                 .toList();
         List<Table> future = present.values().stream()
                 .map(table -> table.inPlaceOf(Objects.requireNonNull(present.get(traded.of(table.name()))), keys))
@@ -198,7 +202,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
 
         Handover handover = new Handover(!expansion.swapped(), List.of(), Map.of(), Map.of());
         return datasetShard.blueprint(
-                session, installed, orders.layout(), migration().layout(), expansion.after(handover), true);
+                session, installed, orders.layout(), migration().layout(), swap.expansionAfter(handover), true);
     }
 
     private SqlTemplate ofSwap(Session session, Expansion expansion, Blueprint blueprint) {

@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.postgres.sql.Sql;
-import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 
@@ -26,7 +26,10 @@ final class OlderSnapshots {
         SqlTemplate names = datasetShard.names().template();
         String event = installed.swapped() ? "the old tables caught up" : "the verdict";
         SqlTemplate since = names.with("event", Sql.literal(event))
-                .with("since", names.render(installed.swapped() ? "shard/snapshots#at_rollback" : "shard/snapshots#at_cutover"));
+                .with(
+                        "since",
+                        names.render(
+                                installed.swapped() ? "shard/snapshots#at_rollback" : "shard/snapshots#at_cutover"));
         String older = since.render("shard/snapshots#older");
         SqlTemplate template = since.with("older", older);
         try (Session session = datasetShard.server().background()) {

@@ -128,7 +128,7 @@ final class SwapScript {
         }
         swap.replacements().forEach(each -> script.add(comments(each.table(), each.staged())));
         attached.forEach(each -> script.add(again(each)));
-        swap.foreignKeys().forEach(key -> script.add(key.add() + key.commentAgain()));
+        swap.foreignKeys().forEach(key -> script.add(key.add()));
         script.add(ofEachPair(Replacement.SCOPE.render("shard/swap#publications")));
         script.add(UnvalidatedKeys.remember(names, swap));
         script.add(swap.rights().passOn(session));
@@ -202,6 +202,9 @@ final class SwapScript {
     }
 
     private String comments(String relation, String successor) {
-        return Sql.script(session.texts(Replacement.SCOPE.with("clearing", before.swapped()).render("shard/replace#comments"), relation, successor));
+        return Sql.script(session.texts(
+                Replacement.SCOPE.with("clearing", before.swapped()).render("shard/replace#comments"),
+                relation,
+                successor));
     }
 }

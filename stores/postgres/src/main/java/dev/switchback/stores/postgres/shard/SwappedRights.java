@@ -12,9 +12,11 @@ record SwappedRights(List<String> relations) {
     /** Fails as contended while a transaction has granted or revoked something. It holds no lock by which a step would name it. */
     void requireNoOpenChange(DatasetShard datasetShard) {
         try (Session session = datasetShard.server().brief()) {
-            List<LockHolder> holders = session.records(template().render("shard/swap_rights#open_changes"), LockHolder.class);
+            List<LockHolder> holders =
+                    session.records(template().render("shard/swap_rights#open_changes"), LockHolder.class);
             if (!holders.isEmpty()) {
-                throw new StoreException(StoreException.Kind.CONTENDED, "contended", "a transaction is altering a table", null)
+                throw new StoreException(
+                                StoreException.Kind.CONTENDED, "contended", "a transaction is altering a table", null)
                         .heldUpBy(holders);
             }
         }
@@ -28,10 +30,11 @@ record SwappedRights(List<String> relations) {
     /** The same, which also fail unless the rights are then as they are now. */
     String holdAsTheyAre(Session session) {
         String digest = template().render("shard/swap_rights#digest");
-        return hold() + template()
-                .with("digest", digest)
-                .with("digested", Sql.literal(session.texts(digest).getFirst()))
-                .render("shard/swap_rights#require_same");
+        return hold()
+                + template()
+                        .with("digest", digest)
+                        .with("digested", Sql.literal(session.texts(digest).getFirst()))
+                        .render("shard/swap_rights#require_same");
     }
 
     /** In words, the grantors in whose name we cannot grant. */

@@ -3,13 +3,13 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
-import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Handover;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.Collection;
@@ -29,7 +29,7 @@ record TableSwap(
         List<Replacement> replacements,
         Expansion expansion,
         List<View> views,
-        List<ForeignKey> foreignKeys,
+        List<SwappedKey> foreignKeys,
         List<Sequence> sequences) {
 
     record View(String name, String owner, String sql) {
@@ -42,36 +42,11 @@ record TableSwap(
         }
     }
 
-    record ForeignKey(
-            String table,
-            String name,
-            String definition,
-            String parent,
-            boolean valid,
-            @Nullable String comment,
-            boolean ownsParent) {
-        String add() {
-            return PostgresMirror.addNotValid(
-                    new Table.ForeignKey(table, name, definition, List.of(), parent, List.of()));
-        }
-
-        String drop() {
-            return "ALTER TABLE " + table + " DROP CONSTRAINT " + Sql.identifier(name) + ";";
-        }
-
-        String commentAgain() {
-            return comment == null
-                    ? ""
-                    : "COMMENT ON CONSTRAINT %s ON %s IS %s;"
-                            .formatted(Sql.identifier(name), table, Sql.literal(comment));
-        }
-    }
-
     /** {@code release} comes before the tables trade places, and {@code take} after. */
     record Sequence(String name, boolean identity, String release, String take) {}
 
     /** It must be in a transaction. */
-    static TableSwap read(Session session, List<Replacement> replacements, Expansion expansion) {
+    static TableSwap read(Session session, Names names, List<Replacement> replacements, Expansion expansion) {
         Object tables = Replacement.oldTables(replacements);
         Definitions qualifying = new Definitions(session, List.of(), List.of());
         TableSwap tableSwap = new TableSwap(
@@ -79,11 +54,7 @@ record TableSwap(
                 replacements,
                 expansion,
                 session.records(Replacement.SCOPE.render("shard/replace#views"), View.class, tables),
-                session
-                        .records(Replacement.SCOPE.render("shard/replace#foreign_keys"), ForeignKey.class, tables)
-                        .stream()
-                        .filter(key -> !staysWithItsTable(session, key, replacements, expansion))
-                        .toList(),
+                SwappedKey.read(session, names, replacements, expansion),
                 replacements.stream()
                         .flatMap(each -> session
                                 .records(
@@ -103,22 +74,9 @@ record TableSwap(
             return tables;
         }
         try (Session session = datasetShard.server().brief()) {
-            return read(session.begin(""), expansion.replacements(), expansion).withNeighbours(tables);
+            return read(session.begin(""), datasetShard.names(), expansion.replacements(), expansion)
+                    .withNeighbours(tables);
         }
-    }
-
-    /** That of a table which only one layout has does, and one that the other table has too or that the plan made. */
-    private static boolean staysWithItsTable(
-            Session session, ForeignKey key, List<Replacement> replacements, Expansion expansion) {
-        String waiting = Staging.stagedNames(replacements).get(key.table());
-        if (waiting == null) {
-            return expansion.dropped().contains(new DropTarget(key.table(), null))
-                    || expansion.newTables().contains(key.table());
-        }
-        return expansion.heldBack().stream()
-                        .anyMatch(made ->
-                                made.name().equals(key.name()) && made.table().equals(waiting))
-                || hasConstraint(session, waiting, key.name());
     }
 
     private static boolean hasConstraint(Session session, @Nullable String table, String name) {
@@ -137,7 +95,7 @@ record TableSwap(
             LockAttempt attempt,
             Expansion expansion,
             Runnable first) {
-        TableSwapCheck unlocked = TableSwapCheck.of(session, expansion.replacements(), expansion);
+        TableSwapCheck unlocked = TableSwapCheck.of(session, datasetShard.names(), expansion.replacements(), expansion);
         unlocked.require();
         session.execute(datasetShard.lock(
                         unlocked.tableSwap().firstLocks(datasetShard, attempt),
@@ -148,7 +106,7 @@ record TableSwap(
                 + unlocked.tableSwap().rights().hold());
         first.run();
         // Read afresh, because only now can nobody add to what hangs on the tables.
-        TableSwapCheck locked = TableSwapCheck.of(session, expansion.replacements(), expansion);
+        TableSwapCheck locked = TableSwapCheck.of(session, datasetShard.names(), expansion.replacements(), expansion);
         locked.require();
         session.execute(SwapScript.of(locked.tableSwap(), datasetShard.names()).statements());
     }
@@ -191,6 +149,15 @@ record TableSwap(
                         replacements.stream().map(Replacement::table),
                         views.stream().map(View::name))
                 .toList();
+    }
+
+    /** Where the plan only repeats an old table's key, the two are one key from the first swap on. */
+    Expansion expansionAfter(Handover handover) {
+        return expansion
+                .after(handover)
+                .holdingBack(expansion.heldBack().stream()
+                        .filter(made -> foreignKeys.stream().noneMatch(key -> key.isDeclaredAs(made)))
+                        .toList());
     }
 
     boolean moves(Table.ForeignKey key) {

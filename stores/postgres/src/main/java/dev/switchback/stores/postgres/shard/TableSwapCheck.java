@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Replacement.Part;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
             "a subscription follows its table and not the name, so use ALTER TABLE instead, or drop the subscription";
 
     /** It must be in a transaction. */
-    public static TableSwapCheck of(Session session, List<Replacement> replacements, Expansion expansion) {
-        return new TableSwapCheck(TableSwap.read(session, replacements, expansion), expansion);
+    public static TableSwapCheck of(Session session, Names names, List<Replacement> replacements, Expansion expansion) {
+        return new TableSwapCheck(TableSwap.read(session, names, replacements, expansion), expansion);
     }
 
     public void require() {
@@ -68,10 +69,13 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                         fact + ", so Switchback's role could not point it at the other table",
                         "make that role a member of the owner's, and let both CREATE in the schema")));
         if (!expansion.swapped()) {
-            tableSwap.rights().beyondReach(session()).forEach(fact -> blockers.add(Blocker.of(
-                    CODE,
-                    fact + ", and Switchback's role could not grant that again in its name",
-                    "make Switchback's role a member of that one, or have the owner grant the right instead")));
+            tableSwap
+                    .rights()
+                    .beyondReach(session())
+                    .forEach(fact -> blockers.add(Blocker.of(
+                            CODE,
+                            fact + ", and Switchback's role could not grant that again in its name",
+                            "make Switchback's role a member of that one, or have the owner grant the right instead")));
         }
         for (Replacement each : tableSwap.replacements()) {
             each.ask(session(), "clashes").forEach(fact -> blockers.add(Blocker.of(CODE, fact, "change it in create")));
@@ -99,17 +103,21 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                             fact + ", and would still do so with the new type",
                             "drop it, and make it again from its own SQL after " + step())));
         }
-        Map<String, String> staged = Staging.stagedNames(tableSwap.replacements());
-        tableSwap.foreignKeys().stream()
-                .filter(key -> isPartitioned(staged.getOrDefault(key.table(), key.table())))
+        undeclaredKeys().stream()
+                .filter(key -> !key.valid() && !key.standIns().isEmpty())
                 .forEach(key -> blockers.add(Blocker.of(
                         CODE,
                         "the foreign key " + key.name() + " of " + key.table()
-                                + " cannot be added to a partitioned table without a scan under a lock",
-                        staged.containsKey(key.table())
-                                ? "declare it in create, under that name"
-                                : "drop it, and make it again after " + step())));
+                                + " is NOT VALID, which that of a partitioned table cannot be",
+                        "validate it, or drop it")));
         return blockers;
+    }
+
+    /** The plan's own take the others' places, though they are not there before the copy ends. */
+    private List<SwappedKey> undeclaredKeys() {
+        return tableSwap.foreignKeys().stream()
+                .filter(key -> expansion.heldBack().stream().noneMatch(key::isDeclaredAs))
+                .toList();
     }
 
     private void compareParts(Replacement replacement, List<Blocker> blockers) {
@@ -153,7 +161,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
         List<Attachment> attached = Replacement.attachments(session(), tableSwap.namedRelations());
         session().execute("SAVEPOINT trial");
         tableSwap.views().forEach(view -> standIn(view.name(), names, scratchSchema));
-        for (TableSwap.ForeignKey key : tableSwap.foreignKeys()) {
+        for (SwappedKey key : undeclaredKeys()) {
             for (String table : List.of(key.table(), key.parent())) {
                 if (!names.containsKey(table)) {
                     session()
@@ -163,9 +171,8 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
             }
         }
         tableSwap.views().forEach(view -> attempt(view.label(), view.sql(), names));
-        tableSwap
-                .foreignKeys()
-                .forEach(key -> attempt("foreign key " + key.name() + " on " + key.table(), key.add(), names));
+        undeclaredKeys()
+                .forEach(key -> attempt("foreign key " + key.name() + " on " + key.table(), key.addProved(), names));
         for (Attachment each : attached) {
             if (each.kind() == Attachment.Kind.TRIGGER || each.kind() == Attachment.Kind.POLICY) {
                 attempt(each.label(), each.dropIfExists() + each.sql(), names);

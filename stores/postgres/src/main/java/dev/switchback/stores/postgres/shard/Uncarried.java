@@ -14,7 +14,12 @@ record Uncarried(Session session, Names names) {
      * @param now null if it has been dropped
      * @param make null if it takes a scan
      */
-    record Change(String holder, String kind, String name, @Nullable String now, @Nullable String make) {
+    record Change(
+            String holder,
+            String kind,
+            String name,
+            @Nullable String now,
+            @Nullable String make) {
         FactKey key() {
             return new FactKey(holder, kind, name);
         }
@@ -33,6 +38,7 @@ record Uncarried(Session session, Names names) {
     }
 
     boolean hasRows() {
-        return session.isTrue(UntriggeredWrites.withSides(names.template()).render("shard/way_back#has_uncarried_rows"));
+        return session.isTrue(
+                UntriggeredWrites.withSides(names.template()).render("shard/way_back#has_uncarried_rows"));
     }
 }

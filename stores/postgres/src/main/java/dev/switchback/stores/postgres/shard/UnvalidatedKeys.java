@@ -16,19 +16,23 @@ record UnvalidatedKeys(DatasetShard datasetShard) {
 
     /** Statements for the swap's transaction. */
     static String remember(Names names, TableSwap swap) {
-        List<TableSwap.ForeignKey> valid =
-                swap.foreignKeys().stream().filter(TableSwap.ForeignKey::valid).toList();
-        return names.template()
-                .with(
-                        "relations",
-                        Sql.textArray(
-                                valid.stream().map(TableSwap.ForeignKey::table).toList()))
-                .with(
-                        "keyNames",
-                        Sql.textArray(
-                                valid.stream().map(TableSwap.ForeignKey::name).toList()))
-                .with("replaced", Sql.textArray(List.of(Replacement.oldTables(swap.replacements()))))
-                .render("shard/replace#remember_unvalidated");
+        return Sql.lines(
+                        swap.foreignKeys().stream().filter(SwappedKey::valid).toList(),
+                        key -> names.template()
+                                .with("table", Sql.literal(key.table()))
+                                .with("name", Sql.literal(key.name()))
+                                .with("standIns", Sql.textArray(key.standIns()))
+                                .with("takeOver", Sql.literal(key.standIns().isEmpty() ? "" : key.takeOver()))
+                                .render("shard/swap_keys#remember"))
+                + "\n"
+                + names.template()
+                        .with("replaced", Sql.textArray(List.of(Replacement.oldTables(swap.replacements()))))
+                        .render("shard/replace#remember_statistics");
+    }
+
+    /** For their tables and names. */
+    static String query(Session session, Names names) {
+        return exist(session, names) ? "SELECT relation, name FROM " + list(names) : "SELECT '', ''";
     }
 
     static boolean exist(Session session, Names names) {

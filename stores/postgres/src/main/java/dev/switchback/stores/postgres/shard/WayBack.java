@@ -1,9 +1,5 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.postgres.codegen.drift.Facts;
-import java.util.List;
-import dev.switchback.stores.postgres.sql.Sql;
-import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -15,14 +11,12 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
-import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.CarriedRule;
 import dev.switchback.stores.postgres.model.CodeVersion;
-import dev.switchback.stores.postgres.model.Expansion;
-import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.SqlTemplate;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -71,7 +65,8 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         if (stamp.rulesOwed() || !ask(Uncarried::definitions).isEmpty()) {
             int known = CodeVersion.numberOf(migration.amendment());
             try (Session session = datasetShard.server().background()) {
-                session.execute(datasetShard.names().template().with("amendment", known).render("shard/way_back#unnumber"));
+                session.execute(
+                        datasetShard.names().template().with("amendment", known).render("shard/way_back#unnumber"));
             }
             Inspection.Amended found = survey.apply(orders);
             if (!found.layout().equals(migration.layout())) {

@@ -196,16 +196,6 @@ SELECT v.oid::regclass AS name, v.relowner::regrole AS owner,
 FROM (SELECT id, max(depth) AS depth FROM reach GROUP BY id) r JOIN pg_class v ON v.oid = r.id
 WHERE depth > 0 ORDER BY depth, v.oid
 
--- name: foreign_keys
--- From the old tables, and to them.
-WITH old AS (SELECT unnest(?::text[]::regclass[]) AS id)
-SELECT k.conrelid::regclass AS table, k.conname AS name, pg_get_constraintdef(k.oid) AS definition, k.confrelid::regclass AS parent,
-       k.convalidated AS valid, obj_description(k.oid, 'pg_constraint') AS comment,
-       (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = k.confrelid) AS owns_parent
-FROM pg_constraint k
-WHERE k.contype = 'f' AND k.conparentid = 0 AND (k.conrelid IN (SELECT id FROM old) OR k.confrelid IN (SELECT id FROM old))
-ORDER BY k.oid
-
 -- name: parts
 -- What a new table must have under the same name, because contract cannot add it in a moment.
 WITH t AS (SELECT ?::regclass AS id),
@@ -339,8 +329,7 @@ WHERE k.confrelid = old_id AND k.conrelid <> ALL (?::text[]::regclass[]) AND (a.
   AND c.attnum = u.parent AND c.was <> c.becomes AND format_type(a.atttypid, a.atttypmod) = c.was
 ORDER BY 1
 
--- name: remember_unvalidated
-INSERT INTO ${state}.unvalidated SELECT * FROM unnest(${relations}, ${keyNames});
+-- name: remember_statistics
 -- A table's extended statistics were made just now, and hold nothing. An empty name stands for those.
 INSERT INTO ${state}.unvalidated SELECT name, '' FROM unnest(${replaced}) name WHERE EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = name::regclass);
 
@@ -348,7 +337,7 @@ INSERT INTO ${state}.unvalidated SELECT name, '' FROM unnest(${replaced}) name W
 SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', u.relation, u.name)
 FROM ${state}.unvalidated u JOIN pg_constraint k ON k.conrelid = to_regclass(u.relation) AND k.conname = u.name AND NOT k.convalidated
 UNION ALL
--- A partitioned table then takes over its partitions' keys. Only a move's list has that column.
+-- A partitioned table then takes over its partitions' keys. An earlier release's list may lack that column.
 SELECT format('DO %L', format('BEGIN SET LOCAL lock_timeout = 50; %s END', to_jsonb(u) ->> 'statement'))
 FROM ${state}.unvalidated u WHERE to_jsonb(u) ->> 'statement' IS NOT NULL
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(u.relation) AND conname = u.name)
