@@ -29,6 +29,7 @@ final class Carried {
 
     private final SessionClues clues;
     private final Prepared prepared;
+    private final UnlistedTypes types;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
     private int heldBytes;
@@ -42,7 +43,8 @@ final class Carried {
     private boolean hasUnknownStatement;
     private boolean isUndoing;
 
-    Carried(SessionClues clues, Prepared prepared) {
+    Carried(SessionClues clues, Prepared prepared, UnlistedTypes types) {
+        this.types = types;
         this.clues = clues;
         this.prepared = prepared;
     }
@@ -131,8 +133,9 @@ final class Carried {
 
     /** Tells the most that the session's routines may have done. If anything stays unknown, {@link #hasRun} stays set. */
     private void readWithRoutines(Upstream server, Consumer<Effect> then) {
-        // Both go in one packet. The state is read a second time only if the functions have given new clues.
+        // All go in one packet. The state is read a second time only if the functions have given new clues.
         int namesBefore = clues.settings().size() + clues.mentions().size();
+        types.askNames(server);
         SessionRoutines routines = new SessionRoutines(clues, server);
         read(server, true, wasRead -> {
             boolean wasUntraceable = clues.isUntraceable();
@@ -198,6 +201,7 @@ final class Carried {
                 restore(next, then);
             });
         } else {
+            types.askNumbers(next);
             makeSettings(
                     next,
                     new LinkedHashMap<>(),

@@ -70,7 +70,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.replies = new Replies(client);
         this.clues = new SessionClues(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
-        this.carried = new Carried(clues, prepared);
+        this.carried = new Carried(clues, prepared, types.unlisted());
         StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());

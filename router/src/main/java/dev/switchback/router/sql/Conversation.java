@@ -225,6 +225,8 @@ final class Conversation implements Transactions.Host {
             return false;
         }
         pause();
+        // With something of the client's due, a cancel is passed on.
+        transaction.server.inTurn(() -> {}, null);
         transaction.server.whenQuiet(() -> {
             transactions.endReplay();
             resume();

@@ -17,6 +17,7 @@ final class KeptStatement {
     final String name;
     final Statement statement;
     final CharSequence text;
+    final TypeLookup lookup;
     private final List<Integer> declaredTypes;
 
     /** If SQL made it, SQL makes it again, so that the server lists it alike. */
@@ -34,6 +35,7 @@ final class KeptStatement {
         this.name = name;
         this.statement = statement;
         this.text = text;
+        this.lookup = TypeLookup.of(text);
         this.declaredTypes = declaredTypes;
     }
 

@@ -182,6 +182,9 @@ final class Prepared {
             if (rewound.remove(made) != null) {
                 server.closeStatement(made);
             }
+        } else if (message.type() == Frontend.BIND) {
+            KeptStatement bound = statements.get(Wire.readText(Wire.skipText(message.body())));
+            bytes = bound == null ? bytes : bound.lookup.toServer(message, types);
         } else if (message.type() == Frontend.QUERY || message.type() == Frontend.EXECUTE) {
             statement.deallocates().forEach(name -> standInFor(name, server));
             SqlPrepare prepares = statement.prepares();

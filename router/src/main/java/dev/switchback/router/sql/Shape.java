@@ -63,7 +63,7 @@ final class Shape {
         }
         return Optional.ofNullable(typeNames.get(type))
                 .flatMap(name ->
-                        name.equals(namesThere.get(type)) ? Optional.of(type) : TypeNumbers.keyOf(namesThere, name));
+                        name.equals(namesThere.get(type)) ? Optional.of(type) : TypeNumbers.numberIn(namesThere, name));
     }
 
     /** By what PostgreSQL keeps or compares when it plans a statement again. */

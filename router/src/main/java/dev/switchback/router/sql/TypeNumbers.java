@@ -9,26 +9,46 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An enum or an extension's type has another OID in each store, and drivers remember OIDs. So a type keeps the number by
- * which this session first knew it. One that it has not met passes unchanged, since its driver will look that up.
+ * which this session first knew it. One that it has not met passes unchanged, since its driver will look that up. So do all,
+ * once the driver has been seen to look up a number that it was shown, since numbers inside values are not rewritten.
  */
 final class TypeNumbers {
     private static final int FIRST_USER_OID = 16384;
-    private static final int BYTES_PER_TYPE = 64;
+    private static final int BYTES_PER_TYPE = 128;
+
+    /** From here on are the numbers of types whose own is taken. They are positive for a driver that has only signed ones. */
+    private static final int FIRST_STAND_IN = 2_000_000_000;
 
     // What a RowDescription has of each column, before and after its type.
     private static final int BYTES_BEFORE_TYPE = 6;
     private static final int BYTES_AFTER_TYPE = 8;
 
-    private final Map<String, Integer> known = new HashMap<>(2);
-    private final Map<Destination.Server, Map<Integer, String>> visited = new LinkedHashMap<>(2);
+    private record Met(int number, Destination.@Nullable Server where) {}
+
+    private final Map<String, Met> firstMet = new HashMap<>(2);
+    /** Each number that the client has been shown, or has sent. */
+    private final Map<Integer, String> known = new HashMap<>(2);
+    /** In the order in which a number that has not been met is likely to come from them. */
+    private final SequencedMap<Destination.Server, Map<Integer, String>> visited = new LinkedHashMap<>(2);
+
+    private final UnlistedTypes unlisted = new UnlistedTypes();
+    private Destination.@Nullable Server server;
     private Map<Integer, String> present = Map.of();
+    private boolean looksNumbersUp;
 
     void arrive(Destination store) {
+        server = store.server();
         present = store.typeNames();
         visited.put(store.server(), present);
+    }
+
+    UnlistedTypes unlisted() {
+        return unlisted;
     }
 
     /** By the present server's numbers. */
@@ -37,7 +57,7 @@ final class TypeNumbers {
     }
 
     int heldBytes() {
-        return known.size() * BYTES_PER_TYPE;
+        return (known.size() + unlisted.size()) * BYTES_PER_TYPE;
     }
 
     /** Gives a Parse message with the present server's numbers. The client's own is left as it is. */
@@ -59,22 +79,43 @@ final class TypeNumbers {
         if (!isUsers(oid)) {
             return oid;
         }
-        Optional<String> name = keyOf(known, oid)
-                .or(() -> visited.values().stream()
+        if (unlisted.has(oid)) {
+            return unlisted.toServer(oid);
+        }
+        String name = known.computeIfAbsent(
+                oid,
+                _ -> visited.values().stream()
                         .map(names -> names.get(oid))
                         .filter(Objects::nonNull)
-                        .findFirst());
-        name.ifPresent(met -> known.putIfAbsent(met, oid));
-        return name.filter(met -> !met.equals(present.get(oid)))
-                .flatMap(met -> keyOf(present, met))
-                .orElse(oid);
+                        .findFirst()
+                        .orElse(null));
+        if (name == null) {
+            return unlisted.toServer(oid);
+        }
+        boolean isPresent = name.equals(present.get(oid));
+        firstMet.putIfAbsent(name, new Met(oid, isPresent ? server : null));
+        return isPresent ? oid : numberIn(present, name).orElse(oid);
     }
 
-    static <K, V> Optional<K> keyOf(Map<K, V> map, V value) {
-        return map.entrySet().stream()
-                .filter(each -> each.getValue().equals(value))
+    /** The latest, since the names of dropped types stay listed. */
+    static Optional<Integer> numberIn(Map<Integer, String> names, String name) {
+        return names.entrySet().stream()
+                .filter(each -> each.getValue().equals(name))
                 .map(Map.Entry::getKey)
-                .findAny();
+                .max(Integer::compareUnsigned);
+    }
+
+    /** The client reads the present server's catalog of types. */
+    void noteCatalogRead() {
+        if (server != null) {
+            visited.putFirst(server, present);
+        }
+    }
+
+    /** Gives the present server's number for one that the client asks the catalog about. */
+    int lookedUp(int number) {
+        looksNumbersUp |= known.containsKey(number);
+        return known.containsKey(number) || unlisted.has(number) ? toServer(number) : number;
     }
 
     /** Rewrites a RowDescription or a ParameterDescription in place. */
@@ -82,13 +123,28 @@ final class TypeNumbers {
         boolean ofRows = type == Backend.ROW_DESCRIPTION;
         for (int left = Wire.readCount(body); left > 0; left--) {
             int at = (ofRows ? Wire.skipText(body).skipBytes(BYTES_BEFORE_TYPE) : body).readerIndex();
-            int oid = Wire.readInt(body);
-            String name = isUsers(oid) ? present.get(oid) : null;
-            if (name != null) {
-                body.setInt(at, known.computeIfAbsent(name, _ -> oid));
-            }
+            body.setInt(at, toClient(Wire.readInt(body)));
             body.skipBytes(ofRows ? BYTES_AFTER_TYPE : 0);
         }
+    }
+
+    int toClient(int oid) {
+        String name = isUsers(oid) ? present.get(oid) : null;
+        if (name == null) {
+            return oid;
+        }
+        Met met = firstMet.get(name);
+        boolean isTaken = !name.equals(known.getOrDefault(oid, name)) || unlisted.hasMoved(oid);
+        boolean wasMetHere = met == null || Objects.equals(met.where(), server);
+        if (met != null && (isTaken || (!wasMetHere && !looksNumbersUp))) {
+            return met.number();
+        }
+        int shown = isTaken ? FIRST_STAND_IN + known.size() : oid;
+        known.put(shown, name);
+        if (wasMetHere) {
+            firstMet.put(name, new Met(shown, server));
+        }
+        return shown;
     }
 
     static boolean isUsers(int oid) {

@@ -179,6 +179,22 @@ class HandoffTest extends PortFixture {
     }
 
     @Test
+    void aLargeParameterThatWaitsAtTheGateCanBeCancelled() throws Exception {
+        try (RawClient client = client();
+                Connection step = store.connect()) {
+            client.send(parse("s", "SELECT length($1::bytea)::text").andThen(SYNC))
+                    .read();
+            step.setAutoCommit(false);
+            step.createStatement().execute("LOCK gate_1.gate");
+            client.send(bindAndRun("s", new byte[1 << 20]).andThen(SYNC));
+            await(() -> store.hasSessionWaitingFor("relation"));
+            client.cancelAt(port.address().getPort(), 0);
+
+            assertThat(client.read()).isEqualTo("E:57014 Z:I");
+        }
+    }
+
+    @Test
     void aTransactionOfWhichNothingWasSeenRunsAgainAfterADetach() throws Exception {
         try (RawClient client = client();
                 Connection blocker = store.connect()) {

@@ -1,0 +1,22 @@
+# After a handoff, a type's number led nowhere
+Status: fixed for a session's own numbers. Open for those that a whole program keeps.
+
+## Who found it
+Three independent testers (models). pgjdbc looked up an enum's old number in the new catalog, and threw. An array of a table's rows got "cache lookup failed". By reading, two types could get one number.
+Django read `hstore` as a string on every connection that it opened after cutover.
+
+## Cause
+The port rewrote numbers only in descriptions and in `Parse`, and only those of the types that a store lists when a session enters it.
+
+## Fix
+- A question to `pg_type` about a number that the port has shown is asked about the present number. Such a driver learns types as it meets them, so it is shown their own numbers from then on.
+- A type whose number the session knows as another's gets a free one. A driver that asks by an array cannot use that, so its session ends with `57P01`.
+- For a number that the store does not list, the port asks the name before it leaves, and the new number when it arrives. To list every table's row type would add two entries for each table to every login.
+
+## What stays open
+Django looks `hstore` up once in a process. A new connection from a process that began before cutover sends the same bytes as one from a process that began after it, and they need different numbers.
+So the port cannot choose, unless it shows the old number for ever and rewrites every read of a catalog, which would corrupt dumps. Only a server's upgrade mode can set an OID.
+`plan` now names such types, and says to restart. That is no fix.
+
+## Test
+`TypeNumbersTest`, and `MovedBehaviourTest` for the plan.

@@ -1,0 +1,69 @@
+package dev.switchback.router.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A driver goes on with the numbers of types that it met in another store. */
+class TypeNumbersTest extends PortFixture {
+    private final StandInStore next = new StandInStore();
+
+    @BeforeEach
+    void makeTypes() {
+        for (StandInStore each : new StandInStore[] {store, next}) {
+            each.execute("CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE moods AS SELECT 'glad'::mood AS mood");
+        }
+        router.route(store.at("127.0.0.1"));
+    }
+
+    private void cutOver() {
+        store.turn("CLOSED");
+        next.turn("NEW");
+        router.route(next.at("127.0.0.1"));
+    }
+
+    @Test
+    void itMayLookOneUpOnlyAfterTheHandoff() throws SQLException {
+        try (Connection connection = jdbc(port, "")) {
+            connection.createStatement().execute("TABLE moods");
+            cutOver();
+
+            for (int round = 0; round < 2; round++) {
+                ResultSet rows = connection.createStatement().executeQuery("TABLE moods");
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getObject(1)).isEqualTo("glad");
+            }
+        }
+    }
+
+    @Test
+    void itMayBindAnArrayOfATablesRows() throws SQLException {
+        try (Connection connection = jdbc(port, "");
+                PreparedStatement select = connection.prepareStatement("SELECT mood::text FROM unnest(?)")) {
+            select.setArray(1, connection.createArrayOf("moods", new String[] {"(glad)"}));
+            select.execute();
+            cutOver();
+
+            assertThat(select.executeQuery().next()).isTrue();
+        }
+    }
+
+    @Test
+    void twoTypesNeverShareANumber() {
+        TypeNumbers types = new TypeNumbers();
+        types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "size")));
+        int mood = types.toClient(20000);
+        types.arrive(new Destination("new", next.at("localhost").server(), "", Map.of(19999, "mood", 20000, "size")));
+        int size = types.toClient(20000);
+
+        assertThat(types.toClient(19999)).isEqualTo(mood).isNotEqualTo(size);
+        assertThat(types.toServer(mood)).isEqualTo(19999);
+        assertThat(types.toServer(size)).isEqualTo(20000);
+    }
+}
