@@ -233,6 +233,62 @@ class SealTest {
     }
 
     @Test
+    void aSealNamesItsOwnTransactionThoughASavepointSharesItsRowLocks() throws SQLException {
+        // As the upsert of a step does, when nested triggers write a record again.
+        next.alter(NAMES.fill("""
+                CREATE FUNCTION lock_steps() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+                AS 'BEGIN PERFORM FROM ${code}.steps FOR KEY SHARE; END'"""));
+        try (HeldSession session =
+                begin("UPDATE accounts SET balance = 5 WHERE id = 1; SELECT lock_steps(); SAVEPOINT a")) {
+            session.seal();
+            assertThat(next.texts("SELECT pg_xact_status('%d')"
+                            .formatted(session.sealed().seal().transaction())))
+                    .containsExactly("in progress");
+            session.end(session.land());
+        }
+        commit("UPDATE accounts SET balance = 6 WHERE id = 2");
+        assertBothHold("5", "6", "0");
+    }
+
+    @Test
+    void aSlotThatNamesNoTransactionIsResolvedAsALostOne() throws SQLException {
+        commit("UPDATE accounts SET balance = 5 WHERE id = 1");
+        next.texts(NAMES.fill("SELECT setval(${code}.slot(0, 1), 4294967299)"));
+
+        Unfinished left = seals.look().transactions().getFirst();
+        assertThat(left.state()).isEqualTo(State.LOST);
+        seals.release(left, false);
+
+        commit("UPDATE accounts SET balance = 6 WHERE id = 2");
+        assertBothHold("5", "6", "0");
+    }
+
+    @Test
+    void aSealLeavesTheSessionsLastvalAlone() throws SQLException {
+        try (HeldSession session = begin("UPDATE accounts SET balance = 5")) {
+            session.commit();
+            assertFails("55000", () -> session.run("SELECT lastval()"));
+        }
+        try (HeldSession session = begin("INSERT INTO accounts DEFAULT VALUES")) {
+            session.commit();
+            session.run("DO $$ BEGIN ASSERT lastval() = currval('accounts_id_seq'); END $$");
+        }
+    }
+
+    @Test
+    void aPreparedCommitIsNoOrphanWhileItsHolderWaits() throws SQLException {
+        try (HeldSession session = begin(
+                        "INSERT INTO accounts (name) VALUES ('a'); INSERT INTO letters VALUES ('paid')")
+                .seal()) {
+            next.texts("SELECT pg_sleep(0.01)");
+            Duration age = seals.look().transactions().getFirst().age();
+            session.end(session.land());
+
+            assertThat(age).isZero();
+        }
+    }
+
+    @Test
     void aLateResolverChangesNothing() throws SQLException {
         Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id < 3");
         rollForward(lost);

@@ -2,15 +2,26 @@
 -- says that each holds all that the other's journal names up to a place. So two disks with a mark in common can differ only after it.
 
 -- name: functions
-CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- Raises one of our sequences, which nextval may not: that would change lastval() in an application's session. Undoing
+-- the block frees the lock, and leaves the sequence raised.
+CREATE FUNCTION ${code}.count_up(_counter regclass, _by integer) RETURNS bigint
+LANGUAGE plpgsql SET lock_timeout = 0 SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
-  _place bigint;
+  _reached bigint;
 BEGIN
-  FOR _i IN 1 .. coalesce(cardinality(_keys), 0) LOOP
-    _place := nextval(${placesName});
-  END LOOP;
-  IF _place IS NOT NULL THEN
-    INSERT INTO ${move}.journal VALUES (_link, _place, _keys::text);
+  PERFORM pg_advisory_xact_lock(${slotLocks}, _counter::integer);
+  _reached := setval(_counter, coalesce(pg_sequence_last_value(_counter), 0) + _by);
+  RAISE SQLSTATE 'SB000';
+EXCEPTION WHEN SQLSTATE 'SB000' THEN
+  RETURN _reached;
+END $switchback$;
+
+-- Gives the id under which it wrote, which is that of the innermost savepoint.
+CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[], OUT _writer xid) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF cardinality(_keys) > 0 THEN
+    INSERT INTO ${move}.journal VALUES (_link, ${code}.count_up(${placesName}, cardinality(_keys)), _keys::text)
+    RETURNING xmin INTO _writer;
   END IF;
 END $switchback$;
 

@@ -174,22 +174,26 @@ END $switchback$;
 CREATE TYPE ${code}.sealing AS (link integer, run bigint, xid bigint, stamps text, prepare_as text, parcel bytea);
 
 -- The end of every seal. Nothing may fail once the slot is taken, or the link would wait for the resolver.
-CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _xid bigint,
-                                    _prepares boolean, _gaps bigint)
+CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _prepares boolean,
+                                    _gaps bigint)
 RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
 DECLARE
   _run bigint := (SELECT admitted_at FROM ${move}.links WHERE link = _link);
+  _own bigint := pg_current_xact_id()::text;
+  _innermost bigint := ${code}.note_changed(_link, _packed.keys::${code}.key[])::text;
+  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
+  _xid bigint := _own + coalesce(_innermost - _own & 4294967295, 0);
   _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
                    || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  _hold_millis integer := ${holdMillis} + _packed.size + 2 * coalesce(cardinality(_steps), 0) + length(_parcel) / 2000;
   _sealed ${code}.sealing := ROW(_link, _run, _xid, array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0'),
-                                CASE WHEN _prepares THEN ${code}.prepared_name(_link, _run, _xid) END, _parcel);
+                                CASE WHEN _prepares THEN ${code}.prepared_name(_link, _run, _xid, _hold_millis) END,
+                                _parcel);
   _ignored text := concat(
-    ${code}.note_changed(_link, _packed.keys::${code}.key[]), ${hearWarnings},
+    ${hearWarnings},
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
-    set_config('idle_in_transaction_session_timeout',
-               (${holdMillis} + _packed.size + 2 * coalesce(cardinality(_steps), 0)
-                + length(_parcel) / 2000)::text, true),
+    set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
     ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
 BEGIN
   RETURN _sealed;
@@ -205,7 +209,6 @@ DECLARE
   _keys ${code}.key[];
   _steps ${code}.step[];
   _links integer[];
-  _sealer bigint;
   _packed ${code}.parcel;
   _prepares boolean;
   _ignored text;
@@ -213,14 +216,13 @@ BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::${code}.key];
     _links := ARRAY[current_setting(${writtenLink})::integer];
-    _sealer := _own;
   ELSIF _own IS NOT NULL THEN
-    WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
+    WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*)
     SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
-           array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0), min(sealer),
+           array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0),
            array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
              FILTER (WHERE ended OR rekeyed OR step < 0)
-    INTO _keys, _links, _sealer, _steps FROM taken k;
+    INTO _keys, _links, _steps FROM taken k;
   END IF;
   IF _keys IS NULL THEN
     _ignored := ${code}.require_current(_gaps);
@@ -236,8 +238,7 @@ BEGIN
   _packed := ${code}.pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
-  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
-  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _own + (_sealer - _own & 4294967295), _prepares, _gaps);
+  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
 END $switchback$;
 
 -- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.
@@ -248,7 +249,7 @@ DECLARE
 BEGIN
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN ${code}.seal_packed(pg_catalog.current_setting(${writtenLink})::integer, _packed::${code}.parcel, NULL,
-                             pg_catalog.pg_current_xact_id()::pg_catalog.text::bigint, false, _gaps)
+                             false, _gaps)
     ELSE ${code}.seal(_gaps, pg_catalog.current_setting(${lone}, true)) END;
 END $switchback$;
 

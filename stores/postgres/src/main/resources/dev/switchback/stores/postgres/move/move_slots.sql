@@ -21,8 +21,17 @@ CREATE FUNCTION ${code}.in_slot(_link integer, _number integer) RETURNS bigint L
   SELECT coalesce(pg_sequence_last_value(${code}.slot(_link, _number)), 0)
 $switchback$;
 
+-- A seal of release 0.5 could leave a number that the server has given to no transaction. The old store knows the commit
+-- by that number too, so it is resolved as a lost one.
+CREATE FUNCTION ${code}.status_of(_xid bigint) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN pg_xact_status(_xid::text::xid8);
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN 'aborted';
+END $switchback$;
+
 CREATE FUNCTION ${code}.is_lost(_xid bigint) RETURNS boolean LANGUAGE sql AS $switchback$
-  SELECT CASE WHEN _xid > 0 THEN pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted' ELSE false END
+  SELECT CASE WHEN _xid > 0 THEN ${code}.status_of(_xid) IS NOT DISTINCT FROM 'aborted' ELSE false END
 $switchback$;
 
 -- How many commits the server has rolled forward. Any link's may have been read, so they share the count.
@@ -72,9 +81,8 @@ BEGIN
       _ignored := pg_sleep(0.002);
     END IF;
   END LOOP;
-  -- A setval could lower it.
   WHILE ${code}.in_slot(_link, 0) < _number LOOP
-    _ignored := nextval(${code}.slot(_link, 0));
+    _ignored := ${code}.count_up(${code}.slot(_link, 0), 1);
   END LOOP;
   _ignored := ${code}.require_none_missed(_link, _gaps);
   _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, _xid));
@@ -98,23 +106,32 @@ BEGIN
   WHERE ${code}.slot(_link, n) IS NOT NULL;
 END $switchback$;
 
--- The name has the holder's process, which a prepared transaction outlives.
-CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
+-- The name has the holder's process, which a prepared transaction outlives, and for how long that may be silent.
+CREATE FUNCTION ${code}.prepared_name(_link integer, _run bigint, _xid bigint, _hold_millis integer) RETURNS text
 LANGUAGE sql STABLE AS $switchback$
-  SELECT concat(${preparedPrefix}, _link, ':', pg_backend_pid(), ':', _run, ':', _xid)
+  SELECT concat(${preparedPrefix}, _link, ':', pg_backend_pid(), ':', _run, ':', _xid, ':', _hold_millis)
 $switchback$;
 
--- It reads no view, which pg_dump forbids in its session.
+-- One is an orphan when a held one would be lost: its holder has gone, or has been silent for too long. A session that
+-- has gone on to other work is not silent, so its signs of life count only for a minute.
+-- The list of sessions is read second, and afresh, or it might lack a holder that has just connected. It reads no view,
+-- which pg_dump forbids in its session.
 CREATE FUNCTION ${code}.prepared(_link integer)
-RETURNS TABLE (gid text, owner name, holder integer, run bigint, xid bigint, millis bigint)
+RETURNS TABLE (gid text, owner name, run bigint, xid bigint, millis bigint, is_orphan boolean)
 LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM pg_stat_clear_snapshot();
   RETURN QUERY
-    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', -3)::integer, split_part(p.gid, ':', -2)::bigint,
-           split_part(p.gid, ':', -1)::bigint, (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint
+    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', 5)::bigint, split_part(p.gid, ':', 6)::bigint,
+           (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint,
+           NOT EXISTS (
+             SELECT FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
+             WHERE (holder.backend_start > p.prepared) IS NOT TRUE
+               AND clock_timestamp() - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')
+                   <= coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, ${holdMillis}) * interval '1 ms')
     FROM pg_prepared_xact() p
     WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}$'
+      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}(:\d{1,6})?$'
       AND starts_with(p.gid, concat(${preparedPrefix}, _link, ':'));
 END $switchback$;
 
@@ -146,16 +163,7 @@ BEGIN
   THEN
     RETURN false;
   END IF;
-  RETURN _lost OR ${code}.has_prepared_orphan(_link);
-END $switchback$;
-
--- A holder that is paused counts as lost when a held transaction's would. The list of sessions is read second, and
--- afresh, or it might lack a holder that has just connected.
-CREATE FUNCTION ${code}.has_prepared_orphan(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM pg_stat_clear_snapshot();
-  RETURN EXISTS (SELECT FROM ${code}.prepared(_link)
-                 WHERE millis > ${holdMillis} OR NOT EXISTS (SELECT FROM pg_stat_get_activity(holder)));
+  RETURN _lost OR EXISTS (SELECT FROM ${code}.prepared(_link) WHERE is_orphan);
 END $switchback$;
 
 CREATE FUNCTION ${code}.require_no_orphan(_link integer) RETURNS void LANGUAGE plpgsql
@@ -184,9 +192,9 @@ BEGIN
   RETURN QUERY
     WITH prepared AS (SELECT * FROM ${code}.prepared(_link)),
     slotted AS MATERIALIZED (
-      SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
+      SELECT s.*, ${code}.status_of(abs(s.xid)) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
       WHERE s.xid <> 0)
-    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    SELECT p.run, p.xid, 'PREPARED', CASE WHEN p.is_orphan THEN p.millis ELSE 0 END, 0 FROM prepared p
     UNION ALL
     SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
