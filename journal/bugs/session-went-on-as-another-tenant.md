@@ -13,7 +13,7 @@ PostgreSQL lists no custom setting, so the port must learn the names from SQL. I
 - The server is also asked about every name that the session read or logged in with, or that has a default. If SQL was put together, so it is about every name that a function, view or policy reads.
   Such a setting goes along if it differs from what a reset gives. So a spelling that the port misreads still loses no setting that anything is known to read.
 - `EXECUTE` counts as its statement does. Views, rules, policies, defaults and checks count as functions do. After a server's loss, code that the port cannot read ends the session.
-- The search walks down from the session's calls and the triggers.
+- The search walks down from the session's calls and the triggers. With those 1,500 functions it takes 7 ms for a session that reaches none, and 270 ms for one that reaches all.
 
 | Option | |
 |---|---|
