@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
@@ -12,12 +13,16 @@ import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A pool's connection to the port, borrowed at its first use. It and its statements change nothing but some failures. */
 final class PortConnection {
     private static final String NO_STORE_OPENED = "57P03";
     private static final Set<String> RUN_IT_AGAIN = Set.of("40001", "08001", NotAuthorityException.STATE);
+    private static final String UNKNOWN_OUTCOME = "08007";
+    private static final Set<String> NO_EFFECT =
+            Set.of("40001", NO_STORE_OPENED, NotAuthorityException.STATE, "08006", "57P01", "53300", "53200", "54000");
 
     interface Lender {
         Connection lend() throws SQLException;
@@ -112,8 +117,19 @@ final class PortConnection {
     }
 
     private SQLException translated(SQLException failure, boolean mayCommit) {
-        if (NotAuthorityException.STATE.equals(failure.getSQLState())) {
+        boolean isNotAuthority = NotAuthorityException.STATE.equals(failure.getSQLState());
+        if (isNotAuthority) {
             routes.distrust();
+        }
+        if (mayCommit && failure instanceof BatchUpdateException batch && deniesItsCommits(batch)) {
+            return new BatchUpdateException(
+                    "a part of the batch has been committed, as its update counts show: " + batch.getMessage(),
+                    UNKNOWN_OUTCOME,
+                    batch.getErrorCode(),
+                    batch.getLargeUpdateCounts(),
+                    batch);
+        }
+        if (isNotAuthority) {
             return failure instanceof NotAuthorityException
                     ? failure
                     : new NotAuthorityException(String.valueOf(failure.getMessage()), failure);
@@ -124,8 +140,14 @@ final class PortConnection {
         // The port says so itself unless it is what was lost. Not transient, so that no framework tries again.
         return mayCommit && isLoss(failure)
                 ? new SQLNonTransientConnectionException(
-                        "the transaction may or may not have been applied: " + failure.getMessage(), "08007", failure)
+                        "the transaction may or may not have been applied: " + failure.getMessage(), UNKNOWN_OUTCOME, failure)
                 : failure;
+    }
+
+    /** In auto-commit mode the driver commits a long batch in parts, and the port's error speaks only of the last. */
+    private static boolean deniesItsCommits(BatchUpdateException batch) {
+        return NO_EFFECT.contains(String.valueOf(batch.getSQLState()))
+                && LongStream.of(batch.getLargeUpdateCounts()).anyMatch(count -> count != Statement.EXECUTE_FAILED);
     }
 
     private static boolean isLoss(@Nullable Throwable failure) {

@@ -166,6 +166,23 @@ class SwitchbackDataSourceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SB421", "40001", "57P03"})
+    void aBatchThatHasBeenCommittedInPartIsNotSaidToHaveHadNoEffect(String state) throws SQLException {
+        route(OLD, 1, 1);
+        SwitchbackDataSource source = builder().store("main", pools("notes")).build();
+        try (Connection connection = source.getConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TEMPORARY TABLE batch (id int)");
+            for (int id = 0; id < 1000; id++) {
+                statement.addBatch("INSERT INTO batch VALUES (" + id + ")");
+            }
+            statement.addBatch(raise(state));
+            assertState("08007", statement::executeBatch);
+            assertThat(statement.executeUpdate("DELETE FROM batch")).isPositive();
+        }
+    }
+
     @Test
     void aConnectionIsBorrowedAtItsFirstUseAsThePoolMadeIt() throws SQLException {
         route(OLD, 1, 1);

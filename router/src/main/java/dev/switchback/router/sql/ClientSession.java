@@ -295,12 +295,14 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             return;
         }
         closed = true;
-        if (why != null) {
-            sessions.metrics().countEnded(why.code());
+        Transaction open = conversation.transactions().current();
+        Diagnostic told = why == null || open == null ? why : open.inViewOfCommits(why);
+        if (told != null) {
+            sessions.metrics().countEnded(told.code());
         }
         conversation.stop();
         seat.close();
-        replies.close(why);
+        replies.close(told, open != null);
         memory.resize(0);
         sessions.forget(cancelKey);
     }

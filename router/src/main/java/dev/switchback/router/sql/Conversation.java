@@ -406,10 +406,13 @@ final class Conversation implements Transactions.Host {
 
     @Override
     public void report(Diagnostic error) {
-        if (error.is(PortErrors.NOT_AUTHORITY) || error.is(SqlState.SERIALIZATION_FAILURE)) {
+        boolean asksForRetry = error.is(PortErrors.NOT_AUTHORITY) || error.is(SqlState.SERIALIZATION_FAILURE);
+        if (asksForRetry) {
             seat.forgetEntry(false);
         }
-        replies.fail(error);
+        Transaction open = transactions.current();
+        // Any other statement's error has the server skip the commit that was sent behind it.
+        replies.fail(asksForRetry && open != null && open.stage == Stage.BARE ? open.inViewOfCommits(error) : error);
         // A server sends an error at once. If the request's end has come already, that will send it.
         eager = !paused;
     }

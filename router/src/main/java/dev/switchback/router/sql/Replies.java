@@ -253,14 +253,19 @@ final class Replies {
         var _ = client.writeAndFlush(full, client.voidPromise());
     }
 
-    /** Drops what is held, since that may not have been cleared, and closes the connection. */
-    void close(@Nullable Diagnostic why) {
-        if (held != null) {
-            held.release();
-            held = null;
+    /**
+     * Closes the connection. The client still hears of each transaction that has ended, or it would take the error for theirs.
+     *
+     * @param inTransaction that one's replies are dropped, since they may not have been cleared
+     */
+    void close(@Nullable Diagnostic why, boolean inTransaction) {
+        if (inTransaction) {
+            truncate(start);
         }
-        ByteBuf last = Unpooled.buffer();
-        if (why != null && !sentPartOfMessage) {
+        releaseCompletion();
+        ByteBuf last = held == null ? Unpooled.buffer() : held;
+        held = null;
+        if (why != null && !(last.isReadable() ? midMessage : sentPartOfMessage)) {
             why.asFatal().writeTo(last, Backend.ERROR);
         }
         boolean isRead = client.isWritable();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,16 +83,32 @@ final class RunCheck {
         if (earlier != null) {
             return earlier;
         }
-        var _ = own.startedAt()
-                .completeOnTimeout(Optional.empty(), StoreSearch.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .thenRun(() -> shared.remove(store.server(), own));
-        Asking asking = new Asking(loop, own.startedAt());
+        var _ = own.startedAt().thenRun(() -> shared.remove(store.server(), own));
+        ask(store, own.startedAt(), _ -> {});
+        return own;
+    }
+
+    /**
+     * Whether the server of a session that has just been ended is down, or has restarted. It says the same to a session
+     * when it shuts down as when someone terminates that one. With no clear answer this is false.
+     */
+    CompletableFuture<Boolean> hasEnded(Found seat) {
+        CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        CompletableFuture<Optional<String>> startedAt = new CompletableFuture<>();
+        var _ = startedAt.thenAccept(
+                run -> ended.complete(run.isPresent() && !run.get().equals(seat.startedAt())));
+        ask(seat.store(), startedAt, refusal -> ended.complete(StoreLogin.mayPass(refusal)));
+        return ended;
+    }
+
+    private void ask(Destination store, CompletableFuture<Optional<String>> startedAt, Consumer<Diagnostic> refused) {
+        var _ = startedAt.completeOnTimeout(Optional.empty(), StoreSearch.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        Asking asking = new Asking(loop, startedAt);
         try {
-            login.connect(store, asking, asking::ask, asking::failed);
+            login.connect(store, asking, asking::ask, refused.andThen(asking::failed));
         } catch (SqlRefusal refusal) {
             asking.failed(PortErrors.of(refusal));
         }
-        return own;
     }
 
     private record Asking(Loop loop, CompletableFuture<Optional<String>> startedAt) implements Upstream.Listener {

@@ -7,6 +7,7 @@ import dev.switchback.router.sql.StoreSearch.Found;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private record Waiter(Runnable found, Consumer<Diagnostic> notFound) {}
 
     /** A connection that its server ended as it does when it shuts down, and also when someone terminates the session. */
-    private record Dismissal(Found from, Diagnostic lastWords) {}
+    private record Dismissal(Found from, Diagnostic lastWords, CompletableFuture<Boolean> runHasEnded) {}
 
     private final Loop loop;
     private final Database database;
@@ -176,7 +177,8 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     /** The last read has two steps, and nothing of the client's may come between them. */
     private void arrive() {
         Found next = arriving;
-        if (next == null || lastRead != null || isRestoring) {
+        boolean awaitsVerdict = dismissal != null && !dismissal.runHasEnded().isDone();
+        if (next == null || lastRead != null || isRestoring || awaitsVerdict) {
             return;
         }
         if (next.server() == server()) {
@@ -186,7 +188,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         if (present != null) {
             leave(present, next.entry());
         }
-        if (dismissal != null && isSameRun(dismissal.from(), next)) {
+        if (dismissal != null && (!dismissal.runHasEnded().getNow(false) || isSameRun(dismissal.from(), next))) {
             host.close(dismissal.lastWords());
             return;
         }
@@ -279,7 +281,8 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         }
         Diagnostic said = loss.lastWords();
         if (said != null && said.is(SqlState.ADMIN_SHUTDOWN)) {
-            dismissal = new Dismissal(was, said);
+            dismissal = new Dismissal(was, said, runCheck.hasEnded(was));
+            var _ = dismissal.runHasEnded().thenRun(() -> loop.soon(this::arrive));
         }
         if (isSearching()) {
             arrive();

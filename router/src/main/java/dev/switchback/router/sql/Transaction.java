@@ -59,6 +59,7 @@ final class Transaction {
     boolean leftItsSettings;
 
     boolean standbysMayLackIt;
+    private boolean wasGivenUpInDoubt;
 
     Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {
         this.server = server;
@@ -75,7 +76,23 @@ final class Transaction {
         return stage == Stage.GIVEN_UP;
     }
 
+    private boolean mayHaveCommitted() {
+        return switch (stage) {
+            case OPEN -> false;
+            case BARE, COMMITTING, LANDING, ENDED -> hasRun;
+            case GIVEN_UP -> wasGivenUpInDoubt;
+        };
+    }
+
+    /** An error that promises no effect is told only while nothing can have been committed. */
+    Diagnostic inViewOfCommits(Diagnostic error) {
+        return mayHaveCommitted() && PortErrors.promisesNoEffect(error)
+                ? PortErrors.unknownOutcome(error.message())
+                : error;
+    }
+
     void giveUp() {
+        wasGivenUpInDoubt = mayHaveCommitted();
         stage = Stage.GIVEN_UP;
         clearance.forgetWaiter();
     }

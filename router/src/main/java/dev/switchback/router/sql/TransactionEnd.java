@@ -64,12 +64,21 @@ final class TransactionEnd {
             new Holder(loop, transaction, this).commit();
             return;
         }
-        if (transaction.mode() == Entry.Mode.OLD
-                && (transaction.clearsFirst || server.hidesCalls)
-                && transaction.showsRows
-                && !inBlock
-                && !transaction.mayHaveWritten
-                && !transaction.isWatched) {
+        if (transaction.mode() != Entry.Mode.OLD || !transaction.hasRun || transaction.isWatched) {
+            commitIfLinksAllow();
+        } else if (inBlock || transaction.mayHaveWritten) {
+            afterStatements(this::clearUnlessItSettles);
+        } else if (transaction.clearsFirst || transaction.changesSession || server.hidesCalls) {
+            clearBeforeCommit();
+        } else {
+            commitIfLinksAllow();
+        }
+    }
+
+    /** A commit that changed no row may still notify or keep a setting, so a refusal after it could not say "no effect". */
+    private void clearUnlessItSettles() {
+        transaction.clearance.requireAll();
+        if (transaction.notes.isEmpty() && !transaction.clearance.isClear()) {
             clearBeforeCommit();
         } else {
             commitIfLinksAllow();
@@ -77,17 +86,19 @@ final class TransactionEnd {
     }
 
     private void clearBeforeCommit() {
-        Answer unsettled = askIfUnsettled();
+        Answer unsettled = server.run(transaction.entry.unsettledSql());
+        Answer alibi = Alibi.beforeCommit(transaction);
         afterStatements(() -> {
-            Diagnostic failure = unsettled == null ? null : unsettled.failure();
+            Diagnostic failure = unsettled.failure() == null ? alibi.failure() : unsettled.failure();
             if (failure != null) {
                 refuse(failure);
                 return;
             }
-            if (unsettled != null && unsettled.isFalse()) {
+            if (unsettled.isFalse() || alibi.isFalse(1)) {
                 transaction.clearance.noteAllCleared();
             }
             if (transaction.notes.isEmpty()) {
+                transaction.clearance.requireAll();
                 transaction.clearance.await(this::sendCommit, this::seekAlibiBeforeCommit);
             } else {
                 commitIfLinksAllow();

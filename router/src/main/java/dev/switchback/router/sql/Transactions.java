@@ -412,11 +412,10 @@ final class Transactions {
         Diagnostic said = loss.lastWords();
         // Any other error is the server's verdict on this session, as for being idle too long.
         boolean mayGoOn = said == null || said.is(SqlState.ADMIN_SHUTDOWN);
-        Stage stage = open == null ? Stage.ENDED : open.stage;
-        boolean isHarmless = open != null && !open.hasRun && (stage == Stage.BARE || stage == Stage.COMMITTING);
-        if (isHarmless || (stage == Stage.COMMITTING && loss.inClientsStatement())) {
-            stage = Stage.OPEN;
+        if (open != null && diedUncommitted(open, loss)) {
+            open.stage = Stage.OPEN;
         }
+        Stage stage = open == null ? Stage.ENDED : open.stage;
         if (stage == Stage.OPEN) {
             // Once only, since the transaction may be what brings the server down.
             boolean resends = mayGoOn && !hasLostServer && carried.anchorUnasked() == null;
@@ -430,6 +429,12 @@ final class Transactions {
         } else if (open == null) {
             lostBetweenTransactions(said, mayGoOn);
         }
+    }
+
+    private static boolean diedUncommitted(Transaction transaction, Upstream.Loss loss) {
+        return transaction.stage == Stage.COMMITTING
+                ? !transaction.hasRun || loss.inClientsStatement()
+                : transaction.stage == Stage.BARE && !transaction.hasRun;
     }
 
     /** The new store may not have noticed that a sealed transaction has lost its holder, and would let the client read past it. */

@@ -266,9 +266,10 @@ class HandoffTest extends PortFixture {
     @CsvSource({"SELECT 1, T D:1 C:SELECT 1 Z:I", "SELECT claim(7), E:57P01 closed"})
     void aServerThatIsLostUnaskedIsReplacedOnlyIfNoFunctionMayHaveChangedTheSession(String earlier, String wanted) {
         store.execute(FUNCTIONS);
+        MortalHost host = new MortalHost(store, router);
         try (RawClient client = client()) {
             client.ask(earlier);
-            store.terminateSessions();
+            host.shutDown();
             router.route(otherHost());
 
             assertThat(client.ask("SELECT 1")).isEqualTo(wanted);

@@ -86,12 +86,13 @@ class SameSessionTest extends PortFixture {
             UPDATE pg_settings SET setting = '7MB' WHERE name = 'work_mem'
             """)
     void whenItsServerIsLostUnasked(String setting) {
+        MortalHost host = new MortalHost(store, router);
         try (RawClient client = client()) {
             client.ask("PREPARE become(text) AS SELECT set_config('work_mem', $1, false); EXECUTE become('5MB')");
             client.ask(setting);
             // This is answered only after the port has read the session's state.
             client.ask("SELECT 1");
-            store.terminateSessions();
+            host.shutDown();
             router.detachTo(otherHost());
 
             assertThat(client.ask("SELECT current_setting('work_mem')")).isIn(goesOnAs("7MB"), ENDS);

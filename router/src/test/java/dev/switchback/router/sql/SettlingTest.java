@@ -103,8 +103,8 @@ class SettlingTest extends PortFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"SELECT 1, T E:40001 Z:I", "INSERT INTO late VALUES (1), E:08007 Z:I"})
-    void whatCannotBeClearedMayBeTriedAgainOnlyIfItWroteNothing(String sql, String wanted) throws Exception {
+    @CsvSource({"SELECT 1, T E:40001 Z:I", "INSERT INTO late VALUES (1), E:40001 Z:I"})
+    void whatCannotBeClearedIsNotCommitted(String sql, String wanted) throws Exception {
         store.execute("UPDATE fence SET unsettled = true");
         router.hold("settleReads");
         try (RawClient client = client().send(query(sql))) {
@@ -112,6 +112,7 @@ class SettlingTest extends PortFixture {
 
             assertThat(client.read()).isEqualTo(wanted);
         }
+        assertThat(store.texts("TABLE late")).isEmpty();
     }
 
     @Test
