@@ -57,7 +57,7 @@ final class Cluster implements AutoCloseable {
     Cluster(Rig rig) {
         this.rig = rig;
         fleet = rig.fleet();
-        dropTables();
+        dropWhatTheScenarioMade();
     }
 
     Path folder() {
@@ -232,7 +232,7 @@ final class Cluster implements AutoCloseable {
         if (fleet.search() != null) {
             SearchServer.of(fleet).web().call("DELETE", "/*?expand_wildcards=all", "");
         }
-        dropTables();
+        dropWhatTheScenarioMade();
     }
 
     /** The end of each process's log. */
@@ -259,15 +259,17 @@ final class Cluster implements AutoCloseable {
         }
     }
 
-    private void dropTables() {
+    private void dropWhatTheScenarioMade() {
         fleet.stores().keySet().forEach(store -> shards(store).execute("""
-                        DROP SCHEMA public CASCADE;
-                        CREATE SCHEMA public;
-                        DO $$ DECLARE _kept name; BEGIN
-                          FOR _kept IN SELECT nspname FROM pg_namespace WHERE nspname ~ '^switchbackkept_' LOOP
-                            EXECUTE format('DROP SCHEMA %I CASCADE', _kept);
+                        DO $$ DECLARE _schema name; BEGIN
+                          -- A schema that `release` should have dropped stays, and fails the next scenario.
+                          FOR _schema IN SELECT nspname FROM pg_namespace
+                                         WHERE nspname !~ '^(pg_|information_schema$|switchback(?!kept_))' LOOP
+                            EXECUTE format('DROP SCHEMA %I CASCADE', _schema);
                           END LOOP;
-                        END $$"""));
+                          PERFORM lo_unlink(oid) FROM pg_largeobject_metadata;
+                        END $$;
+                        CREATE SCHEMA public"""));
     }
 
     String disk(String server) {

@@ -35,8 +35,8 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
         Cluster spare = isUsual(context) ? idle(context).poll() : null;
         scenario.cluster = Objects.requireNonNullElseGet(
                 spare,
-                () -> scenario.beginsAsLastRelease()
-                        ? LastRelease.up(scenario.fleetSpec())
+                () -> scenario.beginsAsEarlierRelease()
+                        ? scenario.firstRelease().up(scenario.fleetSpec())
                         : new Cluster(scenario.fleetSpec()));
     }
 
@@ -66,7 +66,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     }
 
     private static boolean isUsual(ExtensionContext context) {
-        return idle(context) != null && !scenario(context).beginsAsLastRelease();
+        return idle(context) != null && !scenario(context).beginsAsEarlierRelease();
     }
 
     private static Scenario scenario(ExtensionContext context) {

@@ -34,7 +34,7 @@ abstract class MoveScenario extends QuillmarkScenario {
 
     @Override
     String plan() {
-        return beginsAsLastRelease() ? byDefaults(migration, DATASET) : unchanged(migration, DATASET);
+        return unchanged(migration, DATASET);
     }
 
     @Override

@@ -14,11 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The programs of the release that operators upgrade from, built from the project's history. */
-final class LastRelease {
-    static final String COMMIT = "5869502b";
-
-    private static final Path JARS = Path.of("target", "release-" + COMMIT).toAbsolutePath();
+/** The programs of an earlier release, built from the project's history. */
+record Release(String commit) {
+    /** The one that a rolling upgrade starts from. */
+    static final Release LAST = new Release("6dc507c2");
 
     /** In a folder outside the checkout, so that no tool takes its sources for ours. */
     private static final String BUILD = """
@@ -34,19 +33,21 @@ final class LastRelease {
             mv "$jars.partial" "$jars"
             """;
 
-    private LastRelease() {}
-
-    /** Skips the caller's tests in a clone that lacks the commit. */
-    static synchronized void build() throws IOException, InterruptedException {
-        if (Files.isDirectory(JARS)) {
-            return;
-        }
-        Process look = new ProcessBuilder("sh", "-c", "git cat-file -e " + COMMIT + "^{commit} 2>/dev/null").start();
-        assumeTrue(look.waitFor() == 0, "NOT TESTED: the upgrade from " + COMMIT + ", which this clone lacks");
-        Cluster.output(List.of("bash", "-c", BUILD, "build", COMMIT, JARS.toString(), System.getProperty("java.home")));
+    private Path jars() {
+        return Path.of("target", "release-" + commit).toAbsolutePath();
     }
 
-    static Cluster up(FleetSpec spec) {
+    /** Skips the caller's tests in a clone that lacks the commit. */
+    synchronized void build() throws IOException, InterruptedException {
+        if (Files.isDirectory(jars())) {
+            return;
+        }
+        Process look = new ProcessBuilder("sh", "-c", "git cat-file -e " + commit + "^{commit} 2>/dev/null").start();
+        assumeTrue(look.waitFor() == 0, "NOT TESTED: the upgrade from " + commit + ", which this clone lacks");
+        Cluster.output(List.of("bash", "-c", BUILD, "build", commit, jars().toString(), System.getProperty("java.home")));
+    }
+
+    Cluster up(FleetSpec spec) {
         Rig rig = Rig.withoutFleet(new Employees(1, 0), false);
         List<String> sizes = new ArrayList<>(
                 List.of("--shards=" + spec.shards(), "--routers=" + spec.routers(), "--agents=" + spec.agents()));
@@ -63,16 +64,16 @@ final class LastRelease {
         }
     }
 
-    static void restartWhatIsDown(Cluster cluster) {
+    void restartWhatIsDown(Cluster cluster) {
         up(cluster.folder(), List.of());
     }
 
-    static boolean runs(Cluster cluster, String node) {
-        return Stream.of(cluster.commandLine(node)).anyMatch(word -> word.contains(JARS.toString()));
+    boolean runs(Cluster cluster, String node) {
+        return Stream.of(cluster.commandLine(node)).anyMatch(word -> word.contains(jars().toString()));
     }
 
     /** Its {@code switchback} command. */
-    static int run(String[] line, PrintWriter output) {
+    int run(String[] line, PrintWriter output) {
         try {
             Process process = new ProcessBuilder(command(Stream.of(line)))
                     .redirectErrorStream(true)
@@ -84,11 +85,11 @@ final class LastRelease {
         }
     }
 
-    private static void up(Path folder, List<String> sizes) {
+    private void up(Path folder, List<String> sizes) {
         Cluster.output(command(Stream.concat(Stream.of("up", "--dir=" + folder), sizes.stream())));
     }
 
-    private static List<String> command(Stream<String> arguments) {
+    private List<String> command(Stream<String> arguments) {
         Stream<String> java = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
@@ -96,7 +97,7 @@ final class LastRelease {
                 // Its fleet then gives the nodes only the quick compiler, as ours does for a scenario.
                 "-XX:ActiveProcessorCount=4",
                 "-cp",
-                JARS + "/*",
+                jars() + "/*",
                 "dev.switchback.cli.Main");
         return Stream.concat(java, arguments).toList();
     }

@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetSpec;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +39,9 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 /**
  * Opens what a released fleet stored, which {@code released/make} describes, and carries its migrations to their ends.
  * OpenSearch's data is not kept, so it comes back empty, and both layouts of the index are made again from the records.
+ * The cases run one after the other, since they have the same ports.
  */
+@Execution(ExecutionMode.SAME_THREAD)
 class ReleasedFleetIT {
     private static final Path STORED = Path.of("src/test/resources/released");
     private static final List<String> DATASETS = List.of("employees", "leave_requests", "notes");
@@ -48,15 +52,13 @@ class ReleasedFleetIT {
     /** The stored log names the ports after this one. No other fleet takes any so low. */
     private static final int GUARD_PORT = 9300;
 
-    /** One after the other, since they have the same ports. */
     @ParameterizedTest
-    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4"})
-    @Execution(ExecutionMode.SAME_THREAD)
+    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5"})
     void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
-        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + ".zip"));
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-quillmark.zip"));
                 var _ = awaitThePorts();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
-            open(stored, rig);
+            open(stored, rig, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
             Operator operator = new Operator(rig.fleetFolder());
             Records employees = records(rig, "employees");
             Records leave = records(rig, "leave_requests");
@@ -107,6 +109,44 @@ class ReleasedFleetIT {
         }
     }
 
+    @Test
+    void aGroupASwappedNameAndADetachedMoveGoOn() throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve("6dc507c2-port.zip"));
+                var _ = awaitThePorts();
+                Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
+            open(stored, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
+            Operator operator = new Operator(rig.fleetFolder());
+            Scenario.await("the group's and the swapped table's functions are upgraded", () -> upgraded(rig, 5) >= 3);
+            List<String> migrations = List.of("move-shop", "widen-events", "move-notes");
+            migrations.forEach(each -> Scenario.await(each + " is at rest", () -> !operator.status(each).busy()));
+            for (String dataset : List.of("events", "notes")) {
+                assertThat(records(rig, dataset).list()).containsExactlyInAnyOrderElementsOf(listed(stored, dataset));
+            }
+            DirectShards shop = DirectShards.onPort(rig.fleet(), "shop", 1);
+            DirectShards notes = DirectShards.onPort(rig.fleet(), "notes", 1);
+            notes.execute("INSERT INTO notes VALUES (100, 'while it is detached')");
+            Path plan = rig.fleetFolder().resolve("move-notes.yaml");
+            Files.writeString(plan, MoveScenario.byDefaults("move-notes", "notes"));
+            operator.run("start", plan.toString(), "--wait");
+
+            int round = 0;
+            for (List<String> step : List.of(
+                    List.of("rollback"), List.of("verify", "cutover"), List.of("verify", "approve", "contract"))) {
+                assertThatThrownBy(() -> shop.execute("DELETE FROM customers WHERE id = 1"))
+                        .hasStackTraceContaining("payments_customer_fkey");
+                shop.execute("INSERT INTO customers (name) VALUES ('new'); DELETE FROM customers WHERE id = " + (10 + ++round));
+                rig.shards().execute("INSERT INTO events (what) VALUES ('new')");
+                notes.execute("INSERT INTO notes VALUES (" + (100 + round) + ")");
+                migrations.forEach(migration -> step.forEach(verb -> take(operator, verb, migration)));
+
+                assertThat(shop.sum("SELECT count(*) FROM customers")).isEqualTo(20);
+                assertThat(shop.sum("SELECT count(*) FROM orders")).isEqualTo(19 - round);
+                assertThat(rig.shards().sum("SELECT count(*) FROM events")).isEqualTo(21 + round);
+                assertThat(notes.sum("SELECT count(*) FROM notes")).isEqualTo(21 + round);
+            }
+        }
+    }
+
     /** Changes a field of the first design and an amended one, deletes, and draws on the further table's sequence. */
     private static void write(Rig rig, int round) {
         Records employees = records(rig, "employees");
@@ -153,9 +193,9 @@ class ReleasedFleetIT {
     }
 
     /** A new fleet gives the servers and the secrets. It is stopped, and started again with the stored ports and controllers. */
-    private static void open(FileSystem stored, Rig rig) throws IOException {
+    private static void open(FileSystem stored, Rig rig, FleetSpec spec) throws IOException {
         Path folder = rig.fleetFolder();
-        Fleet.up(folder, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
+        Fleet.up(folder, spec);
         for (Map.Entry<String, List<String>> store : Fleet.superuserUrls(folder).entrySet()) {
             for (int shard = 0; shard < store.getValue().size(); shard++) {
                 try (SqlSession session = new SqlSession(new DirectShards(store.getValue()), shard)) {
@@ -195,7 +235,7 @@ class ReleasedFleetIT {
     }
 
     private static long upgraded(Rig rig, int releasedFormat) {
-        return Stream.of("main", "leave")
+        return rig.fleet().stores().keySet().stream()
                 .mapToLong(store -> DirectShards.of(rig.fleet(), store)
                         .sum(
                                 "SELECT count(*) FILTER (WHERE (obj_description(oid, 'pg_namespace')::json ->> 'format')::integer > "

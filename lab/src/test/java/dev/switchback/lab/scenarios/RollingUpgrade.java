@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The steps of docs/upgrading.md, on a scenario whose cluster runs {@link LastRelease} and is under load. */
+/** The steps of docs/upgrading.md, on a scenario whose cluster runs {@link Release#LAST} and is under load. */
 final class RollingUpgrade {
     private static final List<String> ROLES = List.of("controller", "agent", "router");
 
@@ -90,7 +90,7 @@ final class RollingUpgrade {
     }
 
     private void crashAndRollBack(int state) {
-        scenario.operator.use(state % 2 == 0 ? Operator.Program.THIS_BUILD : LastRelease::run);
+        scenario.operator.use(state % 2 == 0 ? Operator.Program.THIS_BUILD : Release.LAST::run);
         String server = servers.get(state % servers.size());
         cluster.kill(server);
         expectTheReleases();
@@ -110,7 +110,7 @@ final class RollingUpgrade {
     private void putAnUpgradedControllerInTheLead(String earlier) {
         cluster.stop(earlier);
         scenario.awaitStatus("another controller leads", _ -> true);
-        LastRelease.restartWhatIsDown(cluster);
+        Release.LAST.restartWhatIsDown(cluster);
         assertThat(cluster.status().leader()).isIn(upgraded);
     }
 
@@ -140,7 +140,7 @@ final class RollingUpgrade {
         assertThat(Fleet.info(cluster.folder()).processes().stream().map(FleetProcess::name))
                 .containsAll(nodes);
         assertThat(nodes)
-                .filteredOn(node -> !LastRelease.runs(cluster, node))
+                .filteredOn(node -> !Release.LAST.runs(cluster, node))
                 .containsExactlyInAnyOrderElementsOf(upgraded);
     }
 }

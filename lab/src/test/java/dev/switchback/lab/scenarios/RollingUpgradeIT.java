@@ -1,9 +1,7 @@
 package dev.switchback.lab.scenarios;
 
-import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -20,13 +18,13 @@ import org.junit.jupiter.api.Timeout;
 class RollingUpgradeIT {
     @BeforeAll
     static void buildTheLastRelease() throws IOException, InterruptedException {
-        LastRelease.build();
+        Release.LAST.build();
     }
 
     @Nested
     class OfASplit extends QuillmarkScenario {
         @Override
-        boolean beginsAsLastRelease() {
+        boolean beginsAsEarlierRelease() {
             return true;
         }
 
@@ -44,14 +42,8 @@ class RollingUpgradeIT {
     @Nested
     class OfAMove extends MoveScenario {
         @Override
-        boolean beginsAsLastRelease() {
+        boolean beginsAsEarlierRelease() {
             return true;
-        }
-
-        /** On PostgreSQL 15.20 the last release cannot move from two shards. */
-        @Override
-        FleetSpec fleetSpec() {
-            return new FleetSpec(1, 2, 2, Map.of(Side.NEW.store, 1));
         }
 
         @Test
@@ -68,7 +60,7 @@ class RollingUpgradeIT {
     @Nested
     class OfARebuild extends SearchScenario {
         @Override
-        boolean beginsAsLastRelease() {
+        boolean beginsAsEarlierRelease() {
             return true;
         }
 

@@ -45,7 +45,7 @@ abstract class Scenario {
     @BeforeEach
     final void takeTheConsole() {
         operator =
-                new Operator(cluster.folder(), beginsAsLastRelease() ? LastRelease::run : Operator.Program.THIS_BUILD);
+                new Operator(cluster.folder(), beginsAsEarlierRelease() ? firstRelease()::run : Operator.Program.THIS_BUILD);
     }
 
     @AfterEach
@@ -61,9 +61,13 @@ abstract class Scenario {
         return Cluster.USUAL;
     }
 
-    /** Whether the cluster and the operator's command begin as {@link LastRelease}. */
-    boolean beginsAsLastRelease() {
+    /** Whether the cluster and the operator's command begin as {@link #firstRelease}. */
+    boolean beginsAsEarlierRelease() {
         return false;
+    }
+
+    Release firstRelease() {
+        return Release.LAST;
     }
 
     static void await(String what, BooleanSupplier condition) {

@@ -11,17 +11,28 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The last release is stopped in a move's window, while the new store has committed writes that the old one has yet to judge. */
+/** Release 0.4 is stopped in a move's window, while the new store has committed writes that the old one has yet to judge. */
 class TakeoverIT extends MoveScenario {
+    private static final Release UNDOING = new Release("5869502b");
 
     @BeforeAll
-    static void buildTheLastRelease() throws IOException, InterruptedException {
-        LastRelease.build();
+    static void buildThatRelease() throws IOException, InterruptedException {
+        UNDOING.build();
     }
 
     @Override
-    boolean beginsAsLastRelease() {
+    boolean beginsAsEarlierRelease() {
         return true;
+    }
+
+    @Override
+    Release firstRelease() {
+        return UNDOING;
+    }
+
+    @Override
+    String plan() {
+        return byDefaults(migration, DATASET);
     }
 
     @Override
