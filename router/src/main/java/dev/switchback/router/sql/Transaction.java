@@ -59,6 +59,7 @@ final class Transaction {
     boolean leftItsSettings;
 
     boolean standbysMayLackIt;
+    boolean isCommitted;
     private boolean wasGivenUpInDoubt;
 
     Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {
@@ -79,7 +80,8 @@ final class Transaction {
     private boolean mayHaveCommitted() {
         return switch (stage) {
             case OPEN -> false;
-            case BARE, COMMITTING, LANDING, ENDED -> hasRun;
+            case BARE, COMMITTING, LANDING -> hasRun;
+            case ENDED -> hasRun && isCommitted;
             case GIVEN_UP -> wasGivenUpInDoubt;
         };
     }

@@ -285,6 +285,7 @@ final class TransactionEnd {
     /** The server is done with the transaction. */
     void ended(@Nullable String tag) {
         boolean committed = COMMIT.equals(tag);
+        transaction.isCommitted = committed;
         transaction.stage = Stage.ENDED;
         transaction.clearance.requireAll();
         if (committed && transaction.standbysMayLackIt) {

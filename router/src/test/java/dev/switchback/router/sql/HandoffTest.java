@@ -277,13 +277,13 @@ class HandoffTest extends PortFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT pg_sleep(100)", "BEGIN; SELECT pg_sleep(100)"})
-    void aStatementThatSomeoneTerminatedIsNotRunAgain(String sql) throws Exception {
+    @CsvSource({"SELECT pg_sleep(100), E:57P01 closed", "BEGIN; SELECT pg_sleep(100), C:BEGIN E:57P01 closed"})
+    void aStatementThatSomeoneTerminatedIsNotRunAgain(String sql, String wanted) throws Exception {
         try (RawClient client = client().send(query(sql))) {
             await(() -> store.hasSessionWaitingFor("PgSleep"));
             store.terminateSessions();
 
-            assertThat(client.read()).isEqualTo("E:57P01 closed");
+            assertThat(client.read()).isEqualTo(wanted);
         }
     }
 
