@@ -140,7 +140,9 @@ final class PortConnection {
         // The port says so itself unless it is what was lost. Not transient, so that no framework tries again.
         return mayCommit && isLoss(failure)
                 ? new SQLNonTransientConnectionException(
-                        "the transaction may or may not have been applied: " + failure.getMessage(), UNKNOWN_OUTCOME, failure)
+                        "the transaction may or may not have been applied: " + failure.getMessage(),
+                        UNKNOWN_OUTCOME,
+                        failure)
                 : failure;
     }
 

@@ -44,7 +44,8 @@ record Release(String commit) {
         }
         Process look = new ProcessBuilder("sh", "-c", "git cat-file -e " + commit + "^{commit} 2>/dev/null").start();
         assumeTrue(look.waitFor() == 0, "NOT TESTED: the upgrade from " + commit + ", which this clone lacks");
-        Cluster.output(List.of("bash", "-c", BUILD, "build", commit, jars().toString(), System.getProperty("java.home")));
+        Cluster.output(
+                List.of("bash", "-c", BUILD, "build", commit, jars().toString(), System.getProperty("java.home")));
     }
 
     Cluster up(FleetSpec spec) {

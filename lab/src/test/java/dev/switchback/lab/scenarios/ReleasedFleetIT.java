@@ -118,7 +118,8 @@ class ReleasedFleetIT {
             Operator operator = new Operator(rig.fleetFolder());
             Scenario.await("the group's and the swapped table's functions are upgraded", () -> upgraded(rig, 5) >= 3);
             List<String> migrations = List.of("move-shop", "widen-events", "move-notes");
-            migrations.forEach(each -> Scenario.await(each + " is at rest", () -> !operator.status(each).busy()));
+            migrations.forEach(each -> Scenario.await(
+                    each + " is at rest", () -> !operator.status(each).busy()));
             for (String dataset : List.of("events", "notes")) {
                 assertThat(records(rig, dataset).list()).containsExactlyInAnyOrderElementsOf(listed(stored, dataset));
             }
@@ -134,7 +135,8 @@ class ReleasedFleetIT {
                     List.of("rollback"), List.of("verify", "cutover"), List.of("verify", "approve", "contract"))) {
                 assertThatThrownBy(() -> shop.execute("DELETE FROM customers WHERE id = 1"))
                         .hasStackTraceContaining("payments_customer_fkey");
-                shop.execute("INSERT INTO customers (name) VALUES ('new'); DELETE FROM customers WHERE id = " + (10 + ++round));
+                shop.execute("INSERT INTO customers (name) VALUES ('new'); DELETE FROM customers WHERE id = "
+                        + (10 + ++round));
                 rig.shards().execute("INSERT INTO events (what) VALUES ('new')");
                 notes.execute("INSERT INTO notes VALUES (" + (100 + round) + ")");
                 migrations.forEach(migration -> step.forEach(verb -> take(operator, verb, migration)));

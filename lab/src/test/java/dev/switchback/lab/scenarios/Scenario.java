@@ -44,8 +44,8 @@ abstract class Scenario {
 
     @BeforeEach
     final void takeTheConsole() {
-        operator =
-                new Operator(cluster.folder(), beginsAsEarlierRelease() ? firstRelease()::run : Operator.Program.THIS_BUILD);
+        operator = new Operator(
+                cluster.folder(), beginsAsEarlierRelease() ? firstRelease()::run : Operator.Program.THIS_BUILD);
     }
 
     @AfterEach

@@ -15,7 +15,8 @@ class NoEffectTest extends PortFixture {
     @CsvSource({"SB421, 08007", "40001, 08007", "23505, 23505"})
     void aProcedureThatHasCommittedIsNotToldToRunAgain(String raised, String told) {
         try (RawClient client = client()) {
-            assertThat(client.ask("DO $$ BEGIN INSERT INTO notes VALUES (1); COMMIT; RAISE SQLSTATE '" + raised + "'; END $$"))
+            assertThat(client.ask("DO $$ BEGIN INSERT INTO notes VALUES (1); COMMIT; RAISE SQLSTATE '" + raised
+                            + "'; END $$"))
                     .isEqualTo("E:" + told + " Z:I");
         }
         assertThat(store.ids()).containsExactly("1");
