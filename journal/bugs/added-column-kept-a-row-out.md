@@ -17,7 +17,7 @@ No `UPDATE` may set such an identity, and that error was not among those for whi
 | Lend the column a returned value as its default, within the landing's transaction | Taken. It changes only the catalog, and locks only if a row is really absent. |
 
 Two lost rows in one parcel share the lent value for a moment, so a column that is also unique may still keep one out. That was not tried.
-An identity's value is saved in `repairs`, with the row's other added values, and the row gets a new number.
+At first an identity's value was saved in `repairs`, and the row got a new number. The lent trigger now gives it, since a trigger may set what an `UPDATE` may not.
 
 ## Test
-`AddedValuesTest.aLostRowComesBackThoughItsColumnHasNoDefault`, `soDoesOneWhoseCommitWasLost` and `aValueThatNoUpdateCanGiveIsSavedAndHoldsUpNoReadmit`.
+`AddedValuesTest.aLostRowComesBackThoughItsColumnHasNoDefault`, `soDoesOneWhoseCommitWasLost` and `aValueThatNoUpdateCanGiveComesBackWithItsRow`.

@@ -13,7 +13,9 @@ Under `modulo` the distance is the least one, from the old increment up, that le
 No arithmetic sequence follows a hash. A block in each range would do for `ranges`, but the caps, the readmit and the skips all know one highest value for each sequence. That was not built.
 So for those two rules `plan` refuses, if some old shard draws its own ids today, until the owner declares that inserts are sent by their id (`DrawnPlacement`).
 
-**Left open:** outside a move, a shard still takes an SQL insert of another shard's row.
+With no migration, an insert through the port of another shard's row now gets `SB400`. That costs each such insert one small query, which was not timed.
+
+**Left open:** direct SQL, an update of the key, a key with several spellings, and a migration within one database are not checked so.
 
 ## Test
-`BlockFitTest.eachNewShardDrawsTheIdsThatBelongOnIt` and `whereNoBlockCanDoSoTheOwnerMustSayThatNoneIsNeeded`.
+`BlockFitTest.eachNewShardDrawsTheIdsThatBelongOnIt` and `whereNoBlockCanDoSoTheOwnerMustSayThatNoneIsNeeded`, and `SoleLayoutTest.thePortInsertsNoRowWhereItsKeyWouldNotFindIt`.

@@ -11,5 +11,11 @@ The same mistake refused a move for an unrelated table's partitions, and looked 
 ## Fix
 In a group only foreign keys refer to a sequence's values, and every table's schema is searched.
 
+A design of 0.5 stays in the log, so the stores are mended instead (`LowBlocks`). When an agent takes a link up, it looks for sequences with under 100 million values left whose columns hold more than the design says.
+It moves the new store's copy up, and then raises the old one's cap. Rewriting the design as it is read was weighed: the new store has no foreign keys from which to reach the same limit.
+
+## Cost
+A mended move's ids jump at cutover. A detached one is mended only once it is attached again or removed.
+
 ## Test
-`BlockFitTest.aGroupsTablesBoundOnlyTheSequencesThatTheyReferTo`.
+`BlockFitTest.aGroupsTablesBoundOnlyTheSequencesThatTheyReferTo` and `aBlockThatIsNeedlesslyLowIsRaised`.

@@ -59,6 +59,7 @@ public final class LinkWork implements ShardOrLink {
     private final DetachWitness witness;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
+    private volatile String blocksRaisedIn = "";
     private final OutboxDedupe dedupe = new OutboxDedupe();
 
     public LinkWork(
@@ -332,6 +333,11 @@ public final class LinkWork implements ShardOrLink {
                 gatherSequences(orders);
             }
             return;
+        }
+        if (facts != null && orders.layout().holdsAGroup() && !facts.boot().equals(blocksRaisedIn)) {
+            // Also before a readmit, which cannot take a restored sequence past its cap.
+            ends.next().side().raiseLowBlocks();
+            blocksRaisedIn = facts.boot();
         }
         dedupe.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
         if (maySweepAlone) {

@@ -35,6 +35,9 @@ public interface Side {
     /** Present only if all that draws from the sequences changes hands at once, as with a whole database. */
     Optional<SequenceLoans> sequenceLoans();
 
+    /** For a group's new store: gives the old one's sequences the room that the design has denied them for no reason. */
+    default void raiseLowBlocks() {}
+
     /** Of the old store. */
     Decisions decisions();
 

@@ -227,7 +227,7 @@ class AddedValuesTest {
     }
 
     @Test
-    void aValueThatNoUpdateCanGiveIsSavedAndHoldsUpNoReadmit() throws SQLException {
+    void aValueThatNoUpdateCanGiveComesBackWithItsRow() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter("ALTER TABLE boxes ADD ticket integer GENERATED ALWAYS AS IDENTITY");
             Database.Backup backup = rig.backUp(rig.old);
@@ -235,10 +235,7 @@ class AddedValuesTest {
 
             rig.restore(backup);
 
-            assertThat(rig.old.texts("SELECT id FROM boxes")).contains("3");
-            assertThat(rig.old.texts(
-                            "SELECT rows FROM " + Names.of(Fixtures.DATASET).state() + ".repairs"))
-                    .anyMatch(saved -> saved.contains("777"));
+            assertThat(rig.old.texts("SELECT ticket FROM boxes WHERE id = 3")).containsExactly("777");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -64,6 +65,23 @@ class SequenceLoansTest {
         rig.restore(before).rollBack();
 
         assertThat(insert()).isGreaterThan(given);
+    }
+
+    @Test
+    void soDoesOneThatComesBackOnceTheLoanHasBeenReturnedAndMadeAgain() throws SQLException {
+        Database.Backup first = rig.backUp(rig.old);
+        Database.Backup second = rig.backUp(rig.old);
+        rig.cutOver();
+        long lent = insert();
+        rig.rollBack().restore(first);
+        long own = insert();
+        rig.verify().cutOver();
+        long lentAgain = insert();
+        rig.restore(second);
+        long afterRestore = insert();
+        rig.rollBack();
+
+        assertThat(List.of(lent, own, lentAgain, afterRestore, insert())).isSorted().doesNotHaveDuplicates();
     }
 
     @Test

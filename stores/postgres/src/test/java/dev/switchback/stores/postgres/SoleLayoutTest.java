@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres;
 
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
@@ -105,6 +107,17 @@ class SoleLayoutTest {
                             GROUP BY parts[1]::bigint > 0, existed, counter ORDER BY 1""")).containsExactly("f f 0 " + size, "t t 2 " + size);
             assertThat(database.texts("SELECT DISTINCT counter FROM " + VERSIONS + " ORDER BY 1"))
                     .containsExactly("2", "3");
+        }
+    }
+
+    @Test
+    void thePortInsertsNoRowWhereItsKeyWouldNotFindIt() throws SQLException {
+        try (PlanningRig shards = new PlanningRig(Json.MAPPER.readTree("""
+                        {"dataset": {"t": ["id"]}, "old_shards": 2, "schema": "CREATE TABLE t (id int PRIMARY KEY);"}"""));
+                PortSession port = new PortSession(shards.old.getFirst().connectOwner(), "main", Fixtures.DATASET)) {
+            port.run("INSERT INTO t VALUES (2), (4)");
+
+            assertThatThrownBy(() -> port.run("INSERT INTO t VALUES (6), (7)")).hasMessageContaining("not of main-1");
         }
     }
 }

@@ -106,7 +106,8 @@ public record SequenceBlock(
         return top + gap(top, state.options().max());
     }
 
-    private static long gap(long top, long limit) {
+    /** How far above {@code top} a block begins. */
+    public static long gap(long top, long limit) {
         return Math.min((limit - top) / 4, Math.max(USUAL_GAP, top));
     }
 

@@ -93,7 +93,7 @@ public record SequenceState(
                 skip.map(each -> options.upTo(each.max())).orElse(options),
                 span,
                 skip.map(Skips.Skip::given).orElse(0L),
-                widths(session, feeds, old),
+                widths(session, Holder.in(old, feeds)),
                 feeds,
                 session.texts("SELECT obj_description(to_regclass(?), 'pg_class')", name)
                         .getFirst());
@@ -151,9 +151,19 @@ public record SequenceState(
         }
     }
 
-    private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
+    /** The most that a group's columns can take of a sequence that has come to {@code top}. Needs an empty search path. */
+    public static long heldInAGroup(Session session, String name, long top) {
+        List<Draw> feeds = Draw.all(session).stream().filter(draw -> draw.isPlainlyOf(name)).toList();
+        return widths(session, Holder.withFed(feeds, List.of())).stream()
+                .filter(width -> width.fed() || width.holds() > top)
+                .mapToLong(Width::holds)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static List<Width> widths(Session session, List<Holder> holders) {
         return session.records(
-                Holder.template().render("plan/survey#widths"), Width.class, Json.text(Holder.in(old, feeds)));
+                Holder.template().render("plan/survey#widths"), Width.class, Json.text(holders));
     }
 
     /** For sequences.sql. */

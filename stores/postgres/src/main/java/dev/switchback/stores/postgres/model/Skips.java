@@ -73,10 +73,12 @@ public record Skips(Names names) {
         return "\n" + template().with("ends", which).with("jumps", jumps).render("model/skips#end");
     }
 
-    private SqlTemplate template() {
+    /** With the parts of skips.sql that its statements share. */
+    public SqlTemplate template() {
         SqlTemplate template = names.template();
         return template.with("skipsName", Sql.literal(names.state() + ".skips"))
                 .with("sequenceOfK", template.render("model/skips#sequence_of_k"))
+                .with("createSkips", template.render("model/skips#create"))
                 .with("typeMax", template.render("model/skips#type_max"))
                 .with("isDue", template.render("model/skips#is_due"))
                 .with("advance", template.render("model/skips#advance"));

@@ -124,6 +124,12 @@ public record PostgresSide(
     }
 
     @Override
+    public void raiseLowBlocks() {
+        LowBlocks blocks = new LowBlocks(datasetShard.names(), takeover.peerOf().apply(link).server(), datasetShard.server());
+        move.transplant().sequences().forEach(blocks::raiseIfNeedless);
+    }
+
+    @Override
     public Optional<MaterializedViews> materializedViews() {
         return WholeDatabase.isHeldBy(move.layout())
                 ? Optional.of(new PostgresMaterializedViews(datasetShard, move.isOld()))

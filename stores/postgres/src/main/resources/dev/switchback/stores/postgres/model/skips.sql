@@ -23,6 +23,16 @@ BEGIN
          LATERAL (SELECT max(greatest(peer_sequences[n], cap)) AS given FROM ${move}.links WHERE peer_sequences[n] IS NOT NULL) known
     WHERE place >= floor AND given IS NOT NULL
   LOOP
+${createSkips}
+    UPDATE ${state}.skips k SET given = greatest(k.given, _s.given), resume = greatest(k.resume, _s.resume) WHERE ${sequenceOfK} = _s.id;
+    IF NOT FOUND AND _s.seqmax > _s.given THEN
+      INSERT INTO ${state}.skips SELECT _s.name, _s.id, _s.cap, _s.given, _s.due, _s.resume, nullif(_s.seqmax, ${typeMax}) FROM pg_type t WHERE t.oid = _s.seqtypid;
+      EXECUTE format('ALTER SEQUENCE %s MAXVALUE %s', _s.id, _s.cap);
+    END IF;
+  END LOOP;
+END $switchback$;
+
+-- name: create
     CREATE TABLE IF NOT EXISTS ${state}.skips (
       name text PRIMARY KEY,
       id oid NOT NULL,           -- finds it once it has been renamed
@@ -31,13 +41,6 @@ BEGIN
       due bigint NOT NULL,       -- it skips once it has come this far
       resume bigint NOT NULL,
       own_max bigint);           -- its MAXVALUE, unless that was its type's
-    UPDATE ${state}.skips k SET given = greatest(k.given, _s.given), resume = greatest(k.resume, _s.resume) WHERE ${sequenceOfK} = _s.id;
-    IF NOT FOUND AND _s.seqmax > _s.given THEN
-      INSERT INTO ${state}.skips SELECT _s.name, _s.id, _s.cap, _s.given, _s.due, _s.resume, nullif(_s.seqmax, ${typeMax}) FROM pg_type t WHERE t.oid = _s.seqtypid;
-      EXECUTE format('ALTER SEQUENCE %s MAXVALUE %s', _s.id, _s.cap);
-    END IF;
-  END LOOP;
-END $switchback$;
 
 -- name: sequence_of_k
 coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id))

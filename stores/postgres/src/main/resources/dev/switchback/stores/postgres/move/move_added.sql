@@ -160,7 +160,7 @@ BEGIN
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
       JOIN pg_type ON pg_type.oid = atttypid
-      WHERE attname = name AND ((attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
+      WHERE attname = name AND (attidentity = 'a' OR (attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
         SELECT FROM pg_depend
         WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
           AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
@@ -230,8 +230,13 @@ ${beginStoring}
 ${endStoring}
   END IF;
   RETURN _known;
-EXCEPTION WHEN ${dataErrors} OR generated_always THEN
-  RETURN false;
+EXCEPTION
+  WHEN generated_always THEN
+    -- No UPDATE may set an identity, but the lent trigger may have.
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s t WHERE %s AND NOT (%s))', _table, _same_row, _differs) INTO _known;
+    RETURN _known;
+  WHEN ${dataErrors} THEN
+    RETURN false;
 END $switchback$;
 
 -- Follows the storing of these items of the parcel. Values that have come back to a disk without their column wait for
