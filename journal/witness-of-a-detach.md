@@ -22,3 +22,7 @@ The word travels with the report that shows the earlier disk, so the log has no 
 - Each write of a detached or suspended link reads the fences once more, and each detached link is asked 40 times a second. Neither was timed.
 - The agent misses a first write in the last 25 ms, or one made while it alone was cut off. `status` still shows `writes_may_be_lost` then.
 - The detach is lifted for the whole move. A second server that goes back during that readmit is not held.
+
+## What failed on the way
+- A group of routed writes first set the mark before it had written anything, and the stores in memory only bounded it. The simulator's twins showed the difference, and both now mark real writes.
+- The new call changed the simulator's schedules. Seed 36 then delivered a crashed agent's call to an emptied store, and the network let that refusal end the run, though it drops every other.

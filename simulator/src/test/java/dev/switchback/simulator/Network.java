@@ -1,5 +1,6 @@
 package dev.switchback.simulator;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.data.Verdict;
@@ -251,7 +252,7 @@ final class Network {
                 run.reached.add("call arrives after its caller gave up");
                 deliver(agent, machine, target, method, arguments);
             }
-        } catch (StoreException refused) {
+        } catch (StoreException | ProblemException refused) {
             // Nobody is left to hear it.
         }
     }

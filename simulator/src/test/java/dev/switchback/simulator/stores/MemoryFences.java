@@ -1,7 +1,6 @@
 package dev.switchback.simulator.stores;
 
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
@@ -30,10 +29,7 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Optional<Epoch> lastWrittenAlone() {
-        return read().filter(now -> now.valid() && now.alone())
-                .map(_ -> side.disk().versions.values().stream()
-                        .map(Version::epoch)
-                        .reduce(Epoch.NONE, Epoch::max));
+        return read().filter(now -> now.valid() && now.alone()).map(_ -> side.disk().move.writtenAlone);
     }
 
     @Override

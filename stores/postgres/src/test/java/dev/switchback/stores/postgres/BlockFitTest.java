@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The new store's ids jump, and its tables must take them. */
@@ -141,7 +141,8 @@ class BlockFitTest {
 
     private static boolean hasRoom(Database store) {
         try {
-            return store.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9").isEmpty();
+            return store.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9")
+                    .isEmpty();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }

@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +81,9 @@ class SequenceLoansTest {
         long afterRestore = insert();
         rig.rollBack();
 
-        assertThat(List.of(lent, own, lentAgain, afterRestore, insert())).isSorted().doesNotHaveDuplicates();
+        assertThat(List.of(lent, own, lentAgain, afterRestore, insert()))
+                .isSorted()
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -153,7 +153,9 @@ public record SequenceState(
 
     /** The most that a group's columns can take of a sequence that has come to {@code top}. Needs an empty search path. */
     public static long heldInAGroup(Session session, String name, long top) {
-        List<Draw> feeds = Draw.all(session).stream().filter(draw -> draw.isPlainlyOf(name)).toList();
+        List<Draw> feeds = Draw.all(session).stream()
+                .filter(draw -> draw.isPlainlyOf(name))
+                .toList();
         return widths(session, Holder.withFed(feeds, List.of())).stream()
                 .filter(width -> width.fed() || width.holds() > top)
                 .mapToLong(Width::holds)
@@ -162,8 +164,7 @@ public record SequenceState(
     }
 
     private static List<Width> widths(Session session, List<Holder> holders) {
-        return session.records(
-                Holder.template().render("plan/survey#widths"), Width.class, Json.text(holders));
+        return session.records(Holder.template().render("plan/survey#widths"), Width.class, Json.text(holders));
     }
 
     /** For sequences.sql. */

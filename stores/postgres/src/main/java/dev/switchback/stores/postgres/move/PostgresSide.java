@@ -125,7 +125,8 @@ public record PostgresSide(
 
     @Override
     public void raiseLowBlocks() {
-        LowBlocks blocks = new LowBlocks(datasetShard.names(), takeover.peerOf().apply(link).server(), datasetShard.server());
+        LowBlocks blocks = new LowBlocks(
+                datasetShard.names(), takeover.peerOf().apply(link).server(), datasetShard.server());
         move.transplant().sequences().forEach(blocks::raiseIfNeedless);
     }
 

@@ -380,9 +380,10 @@ END $switchback$;
         WHEN NOT _atomic AND ${isPlain} AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
         THEN 'group' ELSE 'routed' END, true);
     END IF;
-  ELSE
-    _ignored := ${code}.note_written_alone();
   END IF;
+
+-- name: after_round
+    _ignored := concat(${code}.post(_keys, _atomic), CASE WHEN _mark IS NULL THEN ${code}.note_written_alone() END);
 
 -- name: after_read
   RETURN QUERY

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.codegen.capture;
 
-import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -28,7 +28,8 @@ record SoleLayoutCode(Blueprint blueprint) {
     String functions() {
         Slicing slicing = blueprint.keys().slicing();
         String shardOfK = slicing.shards() == 1 ? "0" : Keys.shardOf(slicing, "k.k" + (slicing.column() + 1));
-        List<String> parts = new ArrayList<>(List.of(blueprint.template().with("shardOfK", shardOfK).render(TEMPLATES + "functions")));
+        List<String> parts = new ArrayList<>(
+                List.of(blueprint.template().with("shardOfK", shardOfK).render(TEMPLATES + "functions")));
         for (MappedTable table : blueprint.old().tables()) {
             for (TriggerEvent event : TriggerEvent.values()) {
                 parts.add(written(table, event));
@@ -58,8 +59,12 @@ record SoleLayoutCode(Blueprint blueprint) {
                                         .with("batches", Sql.literal(keys.batches(event.transitionTables())))
                                         .with("first", keys.ofFirst(event, FEW_ROWS))
                                         .render(TEMPLATES + "lock_roots"))
-                .with("requireOwnShard", event == TriggerEvent.INSERT && blueprint.keys().slicing().shards() > 1
-                        ? template.with("keys", keys.of(rows)).render(TEMPLATES + "require_own_shard") : "")
+                .with(
+                        "requireOwnShard",
+                        event == TriggerEvent.INSERT
+                                        && blueprint.keys().slicing().shards() > 1
+                                ? template.with("keys", keys.of(rows)).render(TEMPLATES + "require_own_shard")
+                                : "")
                 .with("bumpOne", bump(template, one, "epoch_of_one"))
                 .with("bumpFew", bump(template, few, "epoch_of_one"))
                 .with("bumpMany", Sql.literal(bump(template, "(" + keys.all(event) + ") k", "epoch_of_many")))

@@ -50,7 +50,7 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .with(
                                 "mirrorForward",
                                 moving
-                                        ? template.fill("_ignored := ${code}.post(_keys, _atomic);")
+                                        ? template.render("move/move_outbox#after_round")
                                         : migration == null
                                                 ? ""
                                                 : template.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
