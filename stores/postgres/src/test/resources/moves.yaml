@@ -247,11 +247,13 @@ remarks:
     notes: [things_boss_fkey on public.things joins different records]
     has: [(boss) REFERENCES public.things(id) NOT VALID]
 
-  a trigger that goes by its depth, and that no action of a key fires:
+  a trigger that goes by its depth, under the action of a key between records:
     setup: |
       ALTER TABLE things ADD boss integer REFERENCES things ON DELETE CASCADE;
       CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT pg_trigger_depth() = 1; RETURN NULL; END $$;
-      CREATE TRIGGER once AFTER INSERT OR UPDATE ON things FOR EACH ROW EXECUTE FUNCTION once();
+      CREATE TRIGGER once AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION once();
+    warns: [things_boss_fkey on public.things has an action that changes other records]
+    no_canary: true
     has: [TRIGGER once]
 
   a key between records, towards two shards:
@@ -363,12 +365,6 @@ refusals:
     setup: *counting
     new_shards: 2
     says: it would miss the records that land on other shards
-  a trigger that goes by its depth, under the action of a key between records:
-    setup: |
-      ALTER TABLE things ADD boss integer REFERENCES things ON DELETE CASCADE;
-      CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT pg_trigger_depth() = 1; RETURN NULL; END $$;
-      CREATE TRIGGER once AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION once();
-    says: once on public.parts reads pg_trigger_depth()
   a key between records of a partitioned table:
     dataset: {things: [id]}
     schema: CREATE TABLE things (id integer PRIMARY KEY, parent integer REFERENCES things) PARTITION BY LIST (id);

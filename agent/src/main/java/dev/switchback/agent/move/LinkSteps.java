@@ -68,6 +68,8 @@ final class LinkSteps {
         }
         if (contracting) {
             contract(!orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch()));
+        } else if (orders.routes().stream().noneMatch(route -> route.authority().equals(next.layout()))) {
+            next.fences().dropIdleKeys();
         }
     }
 
@@ -117,6 +119,10 @@ final class LinkSteps {
             return;
         }
         if (ofTarget.fences().stream().noneMatch(Standing.Fence::authority)) {
+            if (to.equals(next)) {
+                next.fences().giveKeys(attempt);
+                next.fences().finishKeys(attempt);
+            }
             to.side().warmTraffic(SESSIONS_THAT_SERVE);
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
@@ -203,6 +209,9 @@ final class LinkSteps {
         }
         // The mirror has time.
         new ViewRefreshes(ends).repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));
+        if (!isEmpty(owedTo(next, ofNew))) {
+            next.fences().giveKeys(locks);
+        }
         if (contracting) {
             next.fences().takeOverRules(locks);
             old.side().shutOutReaders();

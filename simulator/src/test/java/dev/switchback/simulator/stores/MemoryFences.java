@@ -164,6 +164,15 @@ record MemoryFences(MemorySide side) implements Fences {
     public void learnSequences(Standing otherLink) {}
 
     @Override
+    public void giveKeys(LockAttempt attempt) {}
+
+    @Override
+    public void finishKeys(LockAttempt attempt) {}
+
+    @Override
+    public void dropIdleKeys() {}
+
+    @Override
     public void takeOverRules(LockAttempt attempt) {}
 
     @Override

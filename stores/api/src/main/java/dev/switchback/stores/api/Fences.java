@@ -78,6 +78,15 @@ public interface Fences {
     /** In the old store, takes over what another link knows of the new store's sequences. */
     void learnSequences(Standing otherLink);
 
+    /** Gives the new store the foreign keys between records, so that {@link #open} need not while the slices are closed. */
+    void giveKeys(LockAttempt attempt);
+
+    /** The part of that which may scan a table, or wait for a reader. */
+    void finishKeys(LockAttempt attempt);
+
+    /** Takes those keys from a new store that has no authority left, unless a reader is in the way. */
+    void dropIdleKeys();
+
     /** Gives the new store the rules that the old one has enforced for it. Under a hold, they commit with the step that ends it. */
     void takeOverRules(LockAttempt attempt);
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** From cutover until contract, triggers stand in for the keys between records. They must do what those keys would. */
+/** What the keys between records do from cutover until contract reaches both stores. */
 class KeyActionsTest {
     private static MoveRig adopted(String more) throws SQLException {
         return new MoveRig(

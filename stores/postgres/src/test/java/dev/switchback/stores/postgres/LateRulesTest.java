@@ -82,7 +82,7 @@ class LateRulesTest {
     @Test
     void aWrongWriteThatCommitsWhileContractWaitsIsRefused() throws SQLException {
         cutOver(1);
-        try (HeldSession writer = rig.begin("INSERT INTO people VALUES (9, -1, 1)")) {
+        try (HeldSession writer = rig.begin("INSERT INTO people VALUES (9, NULL, -1)")) {
             rig.beginContract();
             assertThat(writer.run(COMMIT_ONCE_AWAITED.replace("; COMMIT", "")).commit())
                     .isInstanceOf(Verdict.No.class);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.postgres.codegen.move.LateKeyCode;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -45,6 +46,7 @@ public record CodeSwap(Names names) {
                         : "\n" + MoveCode.onActivation(names) + "\n"
                                 + names.template().render("codegen/capture/gate#for_a_move"))
                 + "\n" + new Generator(blueprint).triggers()
+                + new LateKeyCode(blueprint).onActivation()
                 + new TrustCode(names).bindGuards();
     }
 

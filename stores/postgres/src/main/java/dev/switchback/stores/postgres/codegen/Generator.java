@@ -20,7 +20,6 @@ import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.drift.Spellings;
 import dev.switchback.stores.postgres.codegen.mirror.Lags;
 import dev.switchback.stores.postgres.codegen.mirror.MirrorCode;
-import dev.switchback.stores.postgres.codegen.move.KeyAction;
 import dev.switchback.stores.postgres.codegen.move.LateCheck;
 import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.codegen.record.GroupCode;
@@ -155,8 +154,6 @@ public record Generator(Blueprint blueprint) {
             String name = "switchback_late_check_" + check.number();
             all.add(ofTables.afterEachRow(check.table(), name, "INSERT OR UPDATE", check.call()));
         }
-        SqlTemplate template = blueprint.template();
-        KeyAction.of(blueprint).forEach(action -> all.add(action.triggers(template, blueprint.isOfAGroup())));
         return new UntriggeredWrites(blueprint)
                 .around(String.join("\n", all)
                         + Partitions.of(blueprint.template(), blueprint.tableNames())

@@ -31,7 +31,6 @@ import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
 import dev.switchback.stores.postgres.shard.Unamended;
-import dev.switchback.stores.postgres.shard.UnplannedTriggers;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
@@ -166,7 +165,8 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                         move.amendment(),
                         seen.shapeChanged()
                                 && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
-                                        .holdsUpAnUpgradeOf(stamp)),
+                                        .holdsUpAnUpgradeOf(stamp))
+ || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
                 awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
                 awaitsCutover(seen) && move.transplant().takesWholeDatabase()
                         ? ExtensionRows.digests(session)
@@ -227,9 +227,6 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             new PostgresMaterializedViews(datasetShard, move.isOld())
                     .fault(session)
                     .ifPresent(all::add);
-        }
-        if (awaitsCutover(seen)) {
-            all.addAll(new UnplannedTriggers(session, datasetShard.names(), move).faults());
         }
         if (seen.subscribes()) {
             all.addAll(Subscriptions.inTheWay(session, datasetShard.names()));

@@ -172,6 +172,23 @@ public final class PostgresFences implements Fences {
     }
 
     @Override
+    public void giveKeys(LockAttempt attempt) {
+        LateKeys keys = new LateKeys(datasetShard);
+        keys.learnOrderOf(side.peer());
+        keys.give(attempt);
+    }
+
+    @Override
+    public void finishKeys(LockAttempt attempt) {
+        new LateKeys(datasetShard).finish(attempt);
+    }
+
+    @Override
+    public void dropIdleKeys() {
+        new LateKeys(datasetShard).dropIfIdle();
+    }
+
+    @Override
     public void takeOverRules(LockAttempt attempt) {
         LateRules rules = new LateRules(datasetShard, move);
         if (holding != null) {

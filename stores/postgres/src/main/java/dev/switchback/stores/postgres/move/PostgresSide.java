@@ -173,6 +173,9 @@ public record PostgresSide(
             }
             new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
         });
+        if (!move.isOld()) {
+            new LateKeys(datasetShard).learnOrderOf(peer());
+        }
     }
 
     @Override
@@ -278,7 +281,16 @@ public record PostgresSide(
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
-        refitFor(orders).run(attempt, swapping -> takeover.allowsSwap(swapping, move, attempt));
+        refitFor(orders).run(attempt, swapping -> {
+            if (!move.isOld()) {
+                new LateKeys(datasetShard).announceOrderOf(peer(), swapping);
+            }
+            return takeover.allowsSwap(swapping, move, attempt);
+        });
+    }
+
+    DatasetShard peer() {
+        return takeover.peerOf().apply(link);
     }
 
     private Regeneration refitFor(DatasetOrders orders) {
@@ -309,6 +321,7 @@ public record PostgresSide(
     @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         new CarriedRules(datasetShard).add(asOrdered(orders).amendment(), attempt);
+        new LateKeys(datasetShard).finish(attempt);
     }
 
     /** An amendment changes a move's orders while its sides stay open. */

@@ -48,6 +48,14 @@ record Crossings(Remarks remarks) {
                 "have the application check it before contract");
     }
 
+    void actionAcrossSlices(Attachment key) {
+        remarks.warn(
+                NO_CANARY,
+                "the " + key.label() + " has an action that changes other records, so there can be no canary:"
+                        + " a write would fail whenever it reached one that the other store serves",
+                "cut over all at once, with no --percent");
+    }
+
     void outgoingTrigger(Attachment trigger, List<String> tables) {
         remarks.warn(
                 CODE,

@@ -9,7 +9,6 @@ import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
-import dev.switchback.stores.postgres.catalog.TriggerDepth;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -26,8 +25,7 @@ import java.util.stream.Stream;
 final class SchemaExporter {
     private static final String LEFT = "not_carried";
     private static final String KEYS_OF_A_GROUP =
-            "The new store gets the foreign keys at contract. Until then the old store"
-                    + " enforces them, so after cutover a violation shows at COMMIT.";
+            "The new store is filled without the foreign keys, and gets them at cutover.";
 
     /** A concurrent build waits for every older transaction, which for a small table takes far longer than its rows do. */
     private static final long FEW_ROWS = 100_000;
@@ -92,8 +90,6 @@ final class SchemaExporter {
         attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
         views.forEach(view -> beforeCopy.addAll(definitions.attachments(view)));
         refusals.throwIfAny();
-        TriggerDepth depth = new TriggerDepth(definitions, beforeCopy);
-        atContract.forEach(key -> Refusals.throwIfAny(depth.underKey(key.label(), key.table(), key.sql())));
         // A foreign key needs only its tables and their keys.
         Stream.of(beforeCopy, afterCopy, atContract)
                 .flatMap(List::stream)
@@ -222,13 +218,13 @@ final class SchemaExporter {
         String parent = Objects.requireNonNull(key.parent());
         List<String> own = recordKey(key.table());
         List<String> parents = recordKey(parent);
+        boolean keepsToItsPlacement = !ofAGroup && key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())));
         if (!keeps(parent)
                 || key.parentKey().stream().anyMatch(column -> doomed.contains(new DropTarget(parent, column)))) {
             leave(key, "points at what the plan replaces in " + parent);
         } else if (!ofAGroup && key.joins(own, parents)) {
             (key.valid() ? beforeCopy : atContract).add(key);
-        } else if (target.shards() == 1
-                || key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())))) {
+        } else if (target.shards() == 1 || keepsToItsPlacement) {
             if (key.partitioned() && !ofAGroup) {
                 throw ProblemException.refused(
                         "unsupported_table",
@@ -241,11 +237,10 @@ final class SchemaExporter {
                     ofAGroup
                             ? KEYS_OF_A_GROUP
                             : "The " + key.label()
-                                    + " joins different records, so the new store gets it at contract, as NOT VALID."
-                                    + " Until then the old store enforces it."
-                                    + (key.cascades()
-                                            ? " Its action fails if it reaches a slice that the other store serves."
-                                            : ""));
+                                    + " joins different records, so the new store gets it at cutover, as NOT VALID.");
+            if (!ofAGroup && key.cascades() && !keepsToItsPlacement) {
+                crossings.actionAcrossSlices(key);
+            }
         } else {
             crossings.keyAcrossShards(key);
         }

@@ -168,9 +168,6 @@ public record Regeneration(
                     datasetShard.names(),
                     changes.rules().stream().map(Alteration.Rule::key).toList());
         }
-        if (move != null) {
-            new UnplannedTriggers(session, datasetShard.names(), move).barTheirActions();
-        }
         String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code.names());
         if (amending) {
             new AttachedPartitions(blueprint).owe(session);

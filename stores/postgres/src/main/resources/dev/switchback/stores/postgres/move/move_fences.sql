@@ -193,10 +193,14 @@ BEGIN
       stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
   WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
     AND NOT (SELECT reconciling FROM ${move}.links WHERE link = _link);
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  PERFORM ${code}.give_keys() WHERE _fit AND NOT ${isOld};
   -- The old store may be behind by then, so it must never be the mirror again.
-  IF FOUND AND _occasion = 'CONTRACT' THEN
+  IF _occasion = 'CONTRACT' THEN
     PERFORM ${code}.serve_alone(_link, _epochs[1]);
-  ELSIF FOUND AND ${isOld} THEN
+  ELSIF ${isOld} THEN
     UPDATE ${move}.refreshes SET unsure = false WHERE unsure;
   END IF;
 END $switchback$;
@@ -278,7 +282,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config('switchback.kept', concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, ${queued}, 'switchback.captured', 'switchback.posts',
+          set_config('switchback.kept', concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, 'switchback.captured', 'switchback.posts',
                                         'switchback.wrapper'), true);
   IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
     RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',

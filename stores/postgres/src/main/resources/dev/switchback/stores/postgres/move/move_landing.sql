@@ -164,7 +164,7 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
 $switchback$;
 
 -- Stores the items in one subtransaction. When that fails, halving finds the units at fault.
-CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean)
+CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _is_half boolean DEFAULT false)
 RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -192,14 +192,16 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   _reason := ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context);
   IF _reason IS NULL THEN
     RAISE;
+  ELSIF (CASE WHEN NOT _is_half THEN ${code}.drop_idle_keys() END) THEN
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, _items, _replace);
   ELSIF cardinality(_units) = 1 THEN
     RETURN NEXT ROW(_units[1], _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint));
   ELSE
     _middle := _units[cardinality(_units) / 2];
     RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit <= _middle), _replace);
+      WHERE unit <= _middle), _replace, true);
     RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit > _middle), _replace);
+      WHERE unit > _middle), _replace, true);
   END IF;
 END $switchback$;
 

@@ -353,15 +353,17 @@ END $switchback$;
         _ignored := ${code}.require_carriable(_keys, _wrote_much);
       END IF;
     END IF;
-    IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND NOT ${code}.is_acting() THEN
+    IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' THEN
       DECLARE
         _rekeyed boolean := TG_LEVEL = 'ROW' AND ${code}.ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t);
         END IF;
-        _ignored := ${code}.note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
-                                      ${code}.this_statement(_batches));
+        -- A routed write ends its own step, after its keys have acted.
+        _ignored := ${code}.note_step(
+          _keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1 AND current_setting(${writer}, true) IS DISTINCT FROM 'routed',
+          current_setting(${statementMark}, true));
       END;
     END IF;
   END IF;

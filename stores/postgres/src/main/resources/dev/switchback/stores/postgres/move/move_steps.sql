@@ -13,48 +13,44 @@ CREATE TABLE ${code}.steps (
 CREATE TYPE ${code}.step AS (step integer, key ${code}.key, rekeyed boolean, ended boolean, record text);
 CREATE TYPE ${code}.progress AS (step integer, ended boolean, statement text, bytes bigint);
 
--- Gives the step its records, and says how many bytes the transaction's steps then take. Past _most, the step does not end.
-CREATE FUNCTION ${code}.end_step(_step integer, _bytes bigint, _most bigint) RETURNS bigint LANGUAGE plpgsql AS $switchback$
+-- Gives these keys of the step their records, and says how many bytes the transaction's steps then take. Past _most, the step does not end.
+CREATE FUNCTION ${code}.end_step(_step integer, _keys ${code}.key[], _bytes bigint, _most bigint) RETURNS bigint LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _own bigint := pg_current_xact_id()::text;
   _read record;
   k ${code}.key;
 BEGIN
-  FOR k IN SELECT ${keyNames} FROM ${code}.steps WHERE xid = _own AND step = _step AND NOT ended LOOP
+  FOREACH k IN ARRAY _keys LOOP
     _read := ${code}.read_out(ARRAY[k]);
     IF _read._unfit <> '{}' THEN
       -- Its root row may come with the next statement.
-      UPDATE ${code}.steps t SET step = _step + 1 WHERE xid = _own AND step = _step AND ${versionMatches};
+      WITH put_off AS (DELETE FROM ${code}.steps t WHERE xid = _own AND step = _step AND ${versionMatches} RETURNING rekeyed)
+      INSERT INTO ${code}.steps AS t SELECT _own, _step + 1, k.*, rekeyed FROM put_off
+      ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR excluded.rekeyed;
       CONTINUE;
     END IF;
     UPDATE ${code}.steps t SET ended = true, record = _read._records[1]
+    FROM (SELECT ended, record FROM ${code}.steps t WHERE xid = _own AND step = _step AND ${versionMatches}) was
     WHERE xid = _own AND step = _step AND ${versionMatches}
-    RETURNING _bytes + 100 + coalesce(octet_length(record), 0) INTO _bytes;
+    RETURNING _bytes + coalesce(octet_length(t.record), 0) + CASE WHEN was.ended THEN -coalesce(octet_length(was.record), 0) ELSE 100 END INTO _bytes;
     IF _bytes > _most THEN
       UPDATE ${code}.steps SET ended = false, record = NULL WHERE xid = _own AND step = _step;
       EXIT;
     END IF;
   END LOOP;
-  RETURN _bytes + 2000;
+  RETURN _bytes;
 END $switchback$;
 
--- Whether move_actions.sql is writing. A writer that could say so would hide a changed key from the old store.
-CREATE FUNCTION ${code}.is_acting() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- For a trigger whose condition never holds.
+CREATE FUNCTION ${code}.never_called() RETURNS trigger LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN CASE WHEN current_setting(${acting}, true) <> '' THEN current_setting(${acting}) = ${storingEntry} ELSE false END;
+  RETURN NULL;
 END $switchback$;
 
--- Tells one statement from the next, by the rows written so far. A server that does not count them can tell only a cursor's batches.
-CREATE FUNCTION ${code}.this_statement(_batches refcursor) RETURNS text LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RETURN CASE WHEN current_setting('track_counts')::boolean
-    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest(${tables}::oid[]) t(relation), ${code}.counts_of(t.relation) c)
-    ELSE _batches::text END;
-END $switchback$;
-
--- Adds records to the step under way. _ends is false for what a trigger or an action wrote, which is a part of its statement's step.
--- A statement comes in parts, one for each table, event and batch, which have the same _statement.
+-- Adds records to the step under way. _ends is false for what a trigger wrote, which is a part of its statement's step.
+-- A statement comes in parts, one for each table, event and batch, which have the same _statement. Its keys' actions and its
+-- triggers may write after a part has ended the step, and those records are read again.
 CREATE FUNCTION ${code}.note_step(_keys ${code}.key[], _rekeyed boolean, _ends boolean, _statement text) RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -64,6 +60,7 @@ DECLARE
   -- A batch is bounded by its reply.
   _most bigint := CASE WHEN _is_batch THEN ${unitBytes} ELSE ${stepBytes} END;
   _is_empty boolean := _so_far.step IS NULL;
+  _has_ended boolean := (_so_far.ended AND _statement = _so_far.statement) IS TRUE;
   _read record;
   _written text;
   _bytes bigint;
@@ -76,7 +73,7 @@ BEGIN
       INSERT INTO ${code}.steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
-  IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
+  IF _so_far.ended AND NOT _has_ended THEN
     _so_far.step := _so_far.step + 1;
     -- Otherwise end_step may have put a record off until this one.
     _is_empty := ${rowsAreRecords};
@@ -96,11 +93,14 @@ BEGIN
   ELSIF _so_far.bytes <= _most OR _rekeyed THEN
     INSERT INTO ${code}.steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
     ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
-    IF _so_far.bytes <= _most AND _ends THEN
-      _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
+    IF _so_far.bytes <= _most AND _has_ended THEN
+      _so_far.bytes := ${code}.end_step(_so_far.step, _keys, _so_far.bytes, _most);
+    ELSIF _so_far.bytes <= _most AND _ends THEN
+      _keys := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${code}.steps WHERE xid = _own AND step = _so_far.step);
+      _so_far.bytes := ${code}.end_step(_so_far.step, _keys, _so_far.bytes, _most) + 2000;
     END IF;
   END IF;
-  _written := set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+  _written := set_config(${progress}, ROW(_so_far.step, _ends OR _has_ended, _statement, _so_far.bytes)::text, true);
 END $switchback$;
 
 -- In the old store. Mapped tables may take several statements for one write, and leave a record half made in between.
@@ -130,4 +130,16 @@ BEGIN
       END IF;
     END;
   END LOOP;
+END $switchback$;
+
+-- name: begins_a_statement
+-- A trigger's condition, which never holds. All of a statement's BEFORE triggers precede all of its AFTER triggers.
+(CASE WHEN pg_trigger_depth() = 0 THEN set_config(${statementMark}, gen_random_uuid()::text, true) ELSE '' END IS NULL)
+
+-- name: marking_statements
+-- The triggers may be armed again while the functions are still an earlier release's.
+DO $switchback$ BEGIN
+  IF to_regproc(${codeName} || '.never_called') IS NOT NULL THEN
+    ${create}
+  END IF;
 END $switchback$;

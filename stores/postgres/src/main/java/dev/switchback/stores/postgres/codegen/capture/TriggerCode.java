@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen.capture;
 
+import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -84,6 +85,7 @@ public final class TriggerCode {
     }
 
     public String triggers() {
+        Move move = blueprint.move();
         List<String> all = new ArrayList<>();
         for (MappedTable table : blueprint.old().tables()) {
             all.add(afterWrites(table));
@@ -92,6 +94,9 @@ public final class TriggerCode {
             } else if (!blueprint.isOfAGroup() && !table.equals(blueprint.old().root())) {
                 all.add(trigger(
                         table, "switchback_truncate", "AFTER TRUNCATE", Triggers.STATEMENT, "true", "truncated()"));
+            }
+            if (move != null && !move.isOld()) {
+                all.add(markingStatements(table));
             }
             if (migration != null) {
                 all.add(beforeWrites(table));
@@ -143,6 +148,12 @@ public final class TriggerCode {
                                 "true",
                                 "refuse_unmirrored()"))
                 + Partitions.of(template, newTables).cover();
+    }
+
+    private String markingStatements(MappedTable table) {
+        String condition = template.render("move/move_steps#begins_a_statement");
+        return template.with("create", trigger(table, "switchback_statement", Triggers.ANY_WRITE, Triggers.STATEMENT, condition, "never_called()"))
+                .render("move/move_steps#marking_statements");
     }
 
     private String beforeWrites(MappedTable table) {

@@ -101,8 +101,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 records.storeExactly(),
                 outbox(),
                 records instanceof LayoutCode layouts ? ownParcels(layouts) : "",
-                template().render("move/move_actions#queue"),
-                Sql.lines(KeyAction.of(blueprint), action -> action.function(template())),
+                new LateKeyCode(blueprint).functions(move),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(template())),
                 ranges(),
                 template()

@@ -157,14 +157,7 @@ public final class GroupCode implements RecordCode {
     }
 
     private String truncating(Move move) {
-        Map<String, List<String>> children = new TreeMap<>();
-        for (LateRule rule : LateRule.of(move.transplant())) {
-            rule.parent()
-                    .ifPresent(parent -> children.computeIfAbsent(parent, _ -> new ArrayList<>())
-                            .add(rule.table()));
-        }
         return template.with("movesWhole", WholeDatabase.isHeldBy(move.layout()))
-                .with("children", Sql.literal(Json.text(children)))
                 .render(WRITES + "truncating");
     }
 
@@ -174,17 +167,9 @@ public final class GroupCode implements RecordCode {
         if (move == null) {
             return RowKey.dropIndexes(names);
         }
-        String begins = template.render(WRITES + "begins_a_statement");
         return Sql.lines(
                 move.isOld() ? List.of() : blueprint.tables(),
-                table -> Sql.lines(new RowKey(names, table).indexes(), index -> index.create("IF NOT EXISTS"))
-                        + Triggers.create(
-                                template.with("table", table.name()),
-                                "switchback_statement",
-                                Triggers.ANY_WRITE,
-                                Triggers.STATEMENT,
-                                begins,
-                                "written()"));
+                table -> Sql.lines(new RowKey(names, table).indexes(), index -> index.create("IF NOT EXISTS")));
     }
 
     /** Statements that give the table's misfits the defaults of these columns. */

@@ -18,7 +18,7 @@ END $switchback$;
 GRANT EXECUTE ON FUNCTION ${code}.may_store TO PUBLIC;
 
 -- name: password
--- The mirror of a split stores from the writer's own session, and so does a key's action in a move. Meanwhile a setting shows this number, which the writer cannot read.
+-- The mirror of a split stores from the writer's own session. Meanwhile a setting shows this number, which the writer cannot read.
 -- A sequence, because an old snapshot sees it too.
 CREATE SEQUENCE ${code}.password;
 SELECT setval(${password}, 1 + (random() * 2 ^ 52)::bigint);

@@ -73,10 +73,6 @@ END $switchback$;
 -- name: keys_of_both
 ARRAY(SELECT ROW(_name, k2)::${code}.key FROM (SELECT DISTINCT unnest(_old || _new) ORDER BY 1) k(k2))
 
--- name: begins_a_statement
--- A trigger's condition, which never holds. All of a statement's BEFORE triggers precede all of its AFTER triggers.
-(CASE WHEN pg_trigger_depth() = 0 THEN set_config(${statement}, gen_random_uuid()::text, true) ELSE '' END IS NULL)
-
 -- name: in_a_move
 CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size integer, _level text) RETURNS void
 LANGUAGE plpgsql AS $switchback$
@@ -115,21 +111,9 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
--- In the new store, which has no foreign keys yet by which the server could refuse the statement, or cascade it.
+-- In the new store, where it ends the statement's step.
 CREATE FUNCTION ${code}.emptied() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
-DECLARE
-  _name text := (pg_identify_object('pg_class'::regclass, coalesce(pg_partition_root(TG_RELID), TG_RELID), 0)).identity;
-  _child text;
-  _has_rows boolean;
 BEGIN
-  FOR _child IN SELECT name FROM jsonb_array_elements_text(${children}::jsonb -> _name) name
-                WHERE to_regclass(name) IS NOT NULL LOOP
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', _child) INTO _has_rows;
-    IF _has_rows THEN
-      RAISE feature_not_supported USING HINT = 'Name both in the statement. Until contract, CASCADE finds no table.',
-        MESSAGE = format('switchback: %s cannot be truncated without %s, which refers to it', _name, _child);
-    END IF;
-  END LOOP;
   IF current_setting(${writtenLink}, true) <> '' THEN
     PERFORM ${code}.note_step('{}', false, pg_trigger_depth() = 1, current_setting(${statement}));
   END IF;
@@ -215,10 +199,10 @@ DECLARE
 BEGIN
   IF cardinality(_changes) <= 1 THEN
     _ignored := CASE WHEN cardinality(_changes) = 1 THEN ${code}.store_alone(_changes[1]) END;
-  ELSIF ${isOld} THEN
+  ELSIF ${isOld} OR ${code}.holds_keys() THEN
     _ignored := ${code}.store_together(_changes);
   ELSE
-    -- The new store fires no trigger for this, and gets most foreign keys only at contract.
+    -- The new store fires no trigger for this.
     BEGIN
       FOREACH _change IN ARRAY _changes LOOP
         _ignored := ${code}.store_alone(_change);

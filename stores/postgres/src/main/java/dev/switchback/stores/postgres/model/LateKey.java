@@ -1,0 +1,46 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A foreign key among a move's {@link LateRule}s.
+ *
+ * @param partitioned the design gives it to each partition first, and to the table once those are valid
+ */
+public record LateKey(String table, String name, String definition, boolean partitioned) {
+    private static final Pattern VALIDATIONS =
+            Pattern.compile("\\.unvalidated SELECT \\* FROM json_to_recordset\\((E?)'((?:[^']++|'')*+)'");
+
+    /** An entry of finishing.sql's list, where a partitioned table follows its partitions, and alone has a statement. */
+    private record Validation(String relation, String name, @Nullable String statement) {}
+
+    /** Those that the design has for the partitions of a partitioned table are listed too. */
+    public static List<LateKey> of(MoveSchema transplant) {
+        List<LateKey> keys = new ArrayList<>();
+        VALIDATIONS.matcher(transplant.atContract()).results()
+                .flatMap(list -> Stream.of(Json.read(unquoted(list), Validation[].class)))
+                .flatMap(each -> Stream.ofNullable(each.statement()))
+                .flatMap(statement -> LateRule.in(statement).stream())
+                .forEach(rule -> keys.add(of(rule, true)));
+        LateRule.of(transplant).stream()
+                .filter(rule -> rule.parent().isPresent())
+                .forEach(rule -> keys.add(of(rule, false)));
+        return keys;
+    }
+
+    private static LateKey of(LateRule rule, boolean partitioned) {
+        String definition = rule.definition();
+        return new LateKey(rule.table(), rule.name(), definition.substring(0, definition.length() - 1), partitioned);
+    }
+
+    private static String unquoted(MatchResult literal) {
+        String text = literal.group(2).replace("''", "'");
+        return literal.group(1).isEmpty() ? text : text.replace("\\\\", "\\");
+    }
+}

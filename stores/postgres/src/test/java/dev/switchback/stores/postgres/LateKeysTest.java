@@ -1,0 +1,139 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new store has the foreign keys between records while it serves, and they act as the old store's do. */
+class LateKeysTest {
+    private static final String KEYS =
+            "SELECT conname FROM pg_constraint WHERE contype = 'f' AND connamespace = 'public'::regnamespace";
+
+    private static MoveRig people() throws SQLException {
+        return new MoveRig("""
+                CREATE TABLE people (id integer PRIMARY KEY, mail text UNIQUE, boss text CONSTRAINT led REFERENCES people (mail) ON DELETE CASCADE ON UPDATE CASCADE);
+                INSERT INTO people VALUES (1, 'a', NULL), (2, 'b', NULL), (3, 'c', 'a')""", Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
+    }
+
+    private static void assertBothHave(MoveRig rig, String query, String... rows) throws SQLException {
+        for (Database store : List.of(rig.next.getFirst(), rig.old)) {
+            assertThat(store.texts(query)).containsExactlyInAnyOrder(rows);
+        }
+    }
+
+    private static void assertRefused(MoveRig rig, String sql) {
+        assertThatThrownBy(() -> rig.wrapped(sql)).hasFieldOrPropertyWithValue("SQLState", "23503");
+    }
+
+    /** In the dataset, only the cascade keeps within a record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOlderKeyActsFirst(boolean asAGroup) throws SQLException {
+        String schema = """
+                CREATE TABLE people (id integer PRIMARY KEY);
+                CREATE TABLE claims (id integer PRIMARY KEY, signer integer REFERENCES people,
+                  person integer NOT NULL REFERENCES people ON DELETE CASCADE, author integer REFERENCES people);
+                INSERT INTO people VALUES (1), (2); INSERT INTO claims VALUES (1, 1, 1, NULL), (2, NULL, 2, 2)""";
+        try (MoveRig rig = asAGroup
+                ? MoveRig.ofGroup(schema)
+                : new MoveRig(schema, Json.MAPPER.readTree("{\"people\": [\"id\"], \"claims\": [\"person\"]}"))) {
+            rig.start().fill().cutOver();
+            assertRefused(rig, "DELETE FROM people WHERE id = 1");
+
+            rig.rollBack().cutOver();
+            assertRefused(rig, "DELETE FROM people WHERE id = 1");
+            Rig.served(rig.wrapped("DELETE FROM people WHERE id = 2"));
+            assertBothHave(rig, "SELECT id FROM claims", "1");
+
+            assertThatThrownBy(() -> rig.contract().next.getFirst().write("DELETE FROM people"))
+                    .hasFieldOrPropertyWithValue("SQLState", "23503");
+        }
+    }
+
+    @Test
+    void partitionedTablesHaveThemToo() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE tenants (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE all_tenants PARTITION OF tenants DEFAULT;
+                CREATE TABLE events (tenant integer CONSTRAINT "it's" REFERENCES tenants ON UPDATE CASCADE ON DELETE CASCADE, id integer,
+                  PRIMARY KEY (tenant, id)) PARTITION BY LIST (tenant);
+                CREATE TABLE first_events PARTITION OF events FOR VALUES IN (1); CREATE TABLE other_events PARTITION OF events DEFAULT;
+                INSERT INTO tenants VALUES (1), (2); INSERT INTO events VALUES (1, 1), (2, 1)""")) {
+            rig.start().fill().cutOver().rollBack().cutOver();
+
+            Rig.served(rig.wrapped("UPDATE tenants SET id = 3 WHERE id = 1; DELETE FROM tenants WHERE id = 2"));
+
+            assertBothHave(rig, "SELECT tenant FROM events", "3");
+            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0")).containsExactly("it's");
+        }
+    }
+
+    @Test
+    void aRollbackLeavesThemToAReaderAndTheyGoWhenALandingBreaksOne() throws SQLException {
+        try (MoveRig rig = people().start().fill().cutOver()) {
+            Database next = rig.next.getFirst();
+            try (Connection dump = next.connectApplication()) {
+                Database.execute(dump, "BEGIN; SELECT FROM people");
+                Rig.served(rig.rollBack().wrapped("INSERT INTO people VALUES (4, 'd', 'c')"));
+                assertThat(next.texts(KEYS)).containsExactly("led");
+            }
+
+            rig.old.alter("ALTER TABLE people DROP CONSTRAINT led");
+            Rig.served(rig.wrapped("DELETE FROM people WHERE id = 1"));
+
+            assertBothHave(rig, "SELECT id FROM people", "2", "3", "4");
+            rig.amend().cutOver();
+            assertThat(next.texts(KEYS)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLostCascadeIsRolledForwardAndTheKeysOutlastAnAmendment() throws SQLException {
+        try (MoveRig rig = people().start().fill().cutOver()) {
+            rig.lose("UPDATE people SET mail = 'z' WHERE id = 1");
+            rig.forgetTheOldRun();
+            rig.readmit().awaitRoutes();
+            assertBothHave(rig, "SELECT boss FROM people WHERE id = 3", "z");
+
+            rig.next.getFirst().alter("ALTER TABLE people ADD note text");
+            assertThat(rig.amend().faults()).isEmpty();
+            assertRefused(rig, "INSERT INTO people VALUES (9, 'i', 'nobody')");
+
+            assertThat(rig.rollBack().faults()).isEmpty();
+            rig.awaitUntil(() -> hasNoKeys(rig.next.getFirst()));
+            assertThat(MoveRig.isEmpty(rig.cutOver().remove().next.getFirst())).isTrue();
+        }
+    }
+
+    private static boolean hasNoKeys(Database store) {
+        try {
+            return store.texts(KEYS).isEmpty();
+        } catch (SQLException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Test
+    void aTriggerThatWritesAfterOursJoinsNoTwoStatements() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE users (id integer PRIMARY KEY, mail text UNIQUE); INSERT INTO users VALUES (1, 'a'), (2, 'b');
+                CREATE TABLE counts (id integer PRIMARY KEY, n integer); INSERT INTO counts VALUES (1, 0);
+                CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; RETURN NULL; END';
+                CREATE TRIGGER users_counted AFTER UPDATE ON users EXECUTE FUNCTION counted()""")) {
+            rig.start().fill().cutOver();
+
+            Rig.served(rig.wrapped("""
+                    UPDATE users SET mail = 'c' WHERE id = 1; UPDATE users SET mail = 'd' WHERE id = 2;
+                    UPDATE users SET mail = 'b' WHERE id = 1; INSERT INTO users VALUES (3, 'c')"""));
+
+            assertBothHave(rig, "SELECT id || mail FROM users", "1b", "2d", "3c");
+        }
+    }
+}
