@@ -15,3 +15,6 @@ The test takes the way of the amendment; no test upgrades such a move.
 
 ## Test
 `TriggerDepthTest`
+
+## Since 0.6
+The new store has [the real keys](../real-keys-in-the-new-store.md), so the depth is right. The question, the refusal and that test have gone.

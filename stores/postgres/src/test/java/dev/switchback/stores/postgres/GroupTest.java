@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.data.DataReply;
@@ -79,12 +80,10 @@ class GroupTest {
     }
 
     @Test
-    void theOldStoreRefusesWhatBreaksAForeignKey() throws SQLException {
+    void whatBreaksAForeignKeyIsRefused() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SHOP).start().fill().cutOver()) {
-            assertThat(rig.wrapped("INSERT INTO unused VALUES (1); INSERT INTO person VALUES (99, 99)"))
-                    .isInstanceOfSatisfying(
-                            DataReply.Failed.class,
-                            failed -> assertThat(failed.problem().detail()).startsWith("23503"));
+            assertThatThrownBy(() -> rig.wrapped("INSERT INTO unused VALUES (1); INSERT INTO person VALUES (99, 99)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "23503");
             assertThat(rig.newRows(List.of("unused"))).isEmpty();
             assertEqual(rig);
         }

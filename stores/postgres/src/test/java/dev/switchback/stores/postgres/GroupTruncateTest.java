@@ -35,9 +35,11 @@ class GroupTruncateTest {
     }
 
     @Test
-    void afterCutoverItMustNameTheTablesThatCascadeWouldFind() throws SQLException {
+    void afterCutoverItMustNameTheTablesThatReferToItOrCascade() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SCHEMA).start().fill().cutOver()) {
-            assertThatThrownBy(() -> rig.wrapped("TRUNCATE team CASCADE")).hasMessageContaining("public.person");
+            assertThatThrownBy(() -> rig.wrapped("TRUNCATE team")).hasFieldOrPropertyWithValue("SQLState", "0A000");
+            Rig.served(rig.wrapped("TRUNCATE team CASCADE" + RELOAD));
+            expectInBoth(rig, "(1,b)", "(2,a)", "1", "11");
 
             Rig.served(rig.wrapped("INSERT INTO person VALUES (1); TRUNCATE team, person, sale_low" + RELOAD));
 

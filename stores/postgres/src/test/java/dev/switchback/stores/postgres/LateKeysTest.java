@@ -112,6 +112,17 @@ class LateKeysTest {
         }
     }
 
+    @Test
+    void oneThatIsDroppedInTheNewStoreIsNoticedAndAmendDropsItInTheOld() throws SQLException {
+        try (MoveRig rig = people().start().fill().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE people DROP CONSTRAINT led");
+
+            rig.awaitFault("schema_changed").amend().rollBack().cutOver();
+
+            assertBothHave(rig, KEYS);
+        }
+    }
+
     private static boolean hasNoKeys(Database store) {
         try {
             return store.texts(KEYS).isEmpty();

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import java.util.stream.Collectors;
 import dev.switchback.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,15 +24,26 @@ public record LateKey(String table, String name, String definition, boolean part
     /** Those that the design has for the partitions of a partitioned table are listed too. */
     public static List<LateKey> of(MoveSchema transplant) {
         List<LateKey> keys = new ArrayList<>();
-        VALIDATIONS.matcher(transplant.atContract()).results()
-                .flatMap(list -> Stream.of(Json.read(unquoted(list), Validation[].class)))
-                .flatMap(each -> Stream.ofNullable(each.statement()))
+        ofPartitionedTables(transplant)
                 .flatMap(statement -> LateRule.in(statement).stream())
                 .forEach(rule -> keys.add(of(rule, true)));
         LateRule.of(transplant).stream()
                 .filter(rule -> rule.parent().isPresent())
                 .forEach(rule -> keys.add(of(rule, false)));
         return keys;
+    }
+
+    /** The design gives a partitioned table's key its comment along with the key, which contract finds there already. */
+    public static String comments(MoveSchema transplant) {
+        return ofPartitionedTables(transplant)
+                .map(statements -> statements.substring(LateRule.in(statements).getFirst().statement().length()))
+                .collect(Collectors.joining());
+    }
+
+    private static Stream<String> ofPartitionedTables(MoveSchema transplant) {
+        return VALIDATIONS.matcher(transplant.atContract()).results()
+                .flatMap(list -> Stream.of(Json.read(unquoted(list), Validation[].class)))
+                .flatMap(each -> Stream.ofNullable(each.statement()));
     }
 
     private static LateKey of(LateRule rule, boolean partitioned) {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.postgres.model.LateKey;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
@@ -52,7 +53,7 @@ public final class MoveEnding {
             DatasetShard datasetShard, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
         MoveSchema transplant = moving.transplant();
         String restore =
-                !moving.isOld() ? transplant.atContract() : new Skips(datasetShard.names()).atRemoval(transplant);
+                !moving.isOld() ? transplant.atContract() + LateKey.comments(transplant) : new Skips(datasetShard.names()).atRemoval(transplant);
         CodeSwap code = new CodeSwap(datasetShard.names());
         SpentCode spent = new SpentCode(datasetShard.names());
         // Dropping the move's triggers waits for readers too.

@@ -87,7 +87,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
             List<Redefinition> drops) {
         if (!wanted.stream().allMatch(this::comesFirst)) {
             datasetShard.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
-                String lock = datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt);
+                String lock = datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt) + droppingIdleKeys();
                 if (inAMove && Facts.areKept(session, names)) {
                     new StalePartitions(session, names, wanted).setAside(lock);
                 }
@@ -121,7 +121,11 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
     }
 
     public void giveTheRest(Session session) {
-        give(session, each -> !comesFirst(each), "");
+        give(session, each -> !comesFirst(each), droppingIdleKeys());
+    }
+
+    private String droppingIdleKeys() {
+        return "\n" + names.template().render("move/move_keys#before_amending");
     }
 
     /** What cannot be made is looked for last, when whatever uses it is there. A view may use an added column, and what goes may still be in use. */

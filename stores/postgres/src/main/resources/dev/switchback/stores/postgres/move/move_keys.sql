@@ -16,9 +16,6 @@ CREATE TABLE ${code}.key_order (holder text, name text, place integer NOT NULL, 
 -- Has a row while a partitioned table has yet to take over its partitions' keys, or the keys are out of order.
 CREATE TABLE ${code}.unfinished_keys (since timestamptz PRIMARY KEY DEFAULT clock_timestamp());
 
--- They count as carried, so that contract leaves them out. No amendment has this number.
-CREATE VIEW ${code}.given_keys AS SELECT * FROM ${code}.carried WHERE kind = 'constraint' AND amendment = -1;
-
 -- Not those that an amendment has dropped.
 CREATE VIEW ${code}.lacking_keys AS
   SELECT * FROM ${code}.late_keys k
@@ -120,6 +117,10 @@ BEGIN
     SELECT coalesce(string_agg(format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT IF EXISTS %I;', h.holder, name), '' ORDER BY turn), '')
     FROM ${code}.late_keys k JOIN ${code}.given_keys USING (holder, name),
       LATERAL (SELECT 1, k.holder UNION ALL SELECT 2, ${code}.first_holders(k) WHERE by_leaves) h(turn, holder));
+  -- A look has taken them as agreed, so that it notices if anyone else drops one.
+  UPDATE ${code}.reading SET settled = NULL;
+  DELETE FROM ${code}.agreed a USING ${code}.given_keys k
+  WHERE a.holder = k.holder AND (a.kind, a.name) IN ((k.kind, k.name), ('comment on', format('table constraint %I on %s', k.name, k.holder)));
   DELETE FROM ${code}.given_keys;
   DELETE FROM ${code}.unfinished_keys;
   RETURN true;
@@ -191,4 +192,12 @@ DO $switchback$ BEGIN
   END IF;
 EXCEPTION WHEN lock_not_available THEN
   NULL;
+END $switchback$;
+
+-- name: before_amending
+-- A rollback may have left them to a reader. The tables must be locked.
+DO $switchback$ BEGIN
+  IF to_regproc(${codeName} || '.drop_idle_keys') IS NOT NULL THEN
+    PERFORM ${code}.drop_idle_keys();
+  END IF;
 END $switchback$;

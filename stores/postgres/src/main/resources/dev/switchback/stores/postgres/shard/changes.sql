@@ -37,6 +37,9 @@ CREATE VIEW ${code}.changed_definitions AS
 -- Which amendment last set each definition here.
 CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integer NOT NULL, make text, PRIMARY KEY (holder, kind, name));
 
+-- The keys that move_keys.sql has added count as carried, so that contract leaves them out. No amendment has this number.
+CREATE VIEW ${code}.given_keys AS SELECT * FROM ${code}.carried WHERE kind = 'constraint' AND amendment = -1;
+
 -- name: definitions
 -- An enum's statement goes by labels, and so would take a label that was renamed and then added again for one that has stayed.
 -- The oldest values tell. Their renames come first, for a disk from before both. But a dump makes all values anew, in one transaction

@@ -236,7 +236,9 @@ BEGIN
   -- What needs nobody's word is agreed unasked, so that taking it back later is a change too. A rule that one
   -- layout has added for itself is not, and may go again.
   PERFORM ${code}.agree(json_agg(r) FILTER (WHERE NOT own_rule))
-  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN (${rules}) AND NOT with_holder AS own_rule FROM ${code}.redefined) r HAVING NOT bool_or(unsettled);
+  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN (${rules}) AND NOT with_holder
+          AND NOT (holder = root AND (holder, kind, name) IN (SELECT holder, kind, name FROM ${code}.given_keys)) AS own_rule
+        FROM ${code}.redefined) r HAVING NOT bool_or(unsettled);
   UPDATE ${code}.reading SET (fingerprint, settled) = (SELECT fingerprint, settled FROM ${code}.summed_up);
 EXCEPTION WHEN lock_not_available THEN
   IF NOT _unchanged THEN
