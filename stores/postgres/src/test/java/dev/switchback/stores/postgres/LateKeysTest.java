@@ -71,7 +71,8 @@ class LateKeysTest {
             Rig.served(rig.wrapped("UPDATE tenants SET id = 3 WHERE id = 1; DELETE FROM tenants WHERE id = 2"));
 
             assertBothHave(rig, "SELECT tenant FROM events", "3");
-            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0")).containsExactly("it's");
+            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0"))
+                    .containsExactly("it's");
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.codegen;
 
-import dev.switchback.stores.postgres.codegen.move.LateKeyCode;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
 import dev.switchback.stores.postgres.codegen.capture.UnnotedWrites;
 import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
+import dev.switchback.stores.postgres.codegen.move.LateKeyCode;
 import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;

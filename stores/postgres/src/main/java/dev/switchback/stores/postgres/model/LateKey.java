@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.model;
 
-import java.util.stream.Collectors;
 import dev.switchback.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,8 @@ public record LateKey(String table, String name, String definition, boolean part
             Pattern.compile("\\.unvalidated SELECT \\* FROM json_to_recordset\\((E?)'((?:[^']++|'')*+)'");
 
     /** An entry of finishing.sql's list, where a partitioned table follows its partitions, and alone has a statement. */
-    private record Validation(String relation, String name, @Nullable String statement) {}
+    private record Validation(
+            String relation, String name, @Nullable String statement) {}
 
     /** Those that the design has for the partitions of a partitioned table are listed too. */
     public static List<LateKey> of(MoveSchema transplant) {
@@ -36,12 +37,15 @@ public record LateKey(String table, String name, String definition, boolean part
     /** The design gives a partitioned table's key its comment along with the key, which contract finds there already. */
     public static String comments(MoveSchema transplant) {
         return ofPartitionedTables(transplant)
-                .map(statements -> statements.substring(LateRule.in(statements).getFirst().statement().length()))
+                .map(statements -> statements.substring(
+                        LateRule.in(statements).getFirst().statement().length()))
                 .collect(Collectors.joining());
     }
 
     private static Stream<String> ofPartitionedTables(MoveSchema transplant) {
-        return VALIDATIONS.matcher(transplant.atContract()).results()
+        return VALIDATIONS
+                .matcher(transplant.atContract())
+                .results()
                 .flatMap(list -> Stream.of(Json.read(unquoted(list), Validation[].class)))
                 .flatMap(each -> Stream.ofNullable(each.statement()));
     }

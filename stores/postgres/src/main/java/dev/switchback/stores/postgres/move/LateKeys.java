@@ -23,7 +23,8 @@ record LateKeys(DatasetShard next) {
         if (holds("true")) {
             String order = orderIn(old);
             try (Session session = next.server().brief()) {
-                session.begin("").commit(template().with("order", Sql.literal(order)).render(FILE + "note_order"));
+                session.begin("")
+                        .commit(template().with("order", Sql.literal(order)).render(FILE + "note_order"));
             }
         }
     }
@@ -69,7 +70,9 @@ record LateKeys(DatasetShard next) {
             if (e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
-            LOG.warn("{} failed, so rows had got past the old key too; each partition keeps a key of its own", statement);
+            LOG.warn(
+                    "{} failed, so rows had got past the old key too; each partition keeps a key of its own",
+                    statement);
         }
     }
 
@@ -97,7 +100,8 @@ record LateKeys(DatasetShard next) {
     }
 
     private boolean holds(Session session, String condition) {
-        return session.hasRelation(next.names().code() + ".late_keys") && session.isTrue(template().fill("SELECT " + condition));
+        return session.hasRelation(next.names().code() + ".late_keys")
+                && session.isTrue(template().fill("SELECT " + condition));
     }
 
     private SqlTemplate template() {

@@ -162,11 +162,11 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                 seen.round() == Objects.requireNonNull(orders.migration()).verifyRound() ? seen.verifiedRecords() : 0,
                 Duration.ofMillis(seen.replicaLagMillis()),
                 stamp.callsForRefit(
-                        move.amendment(),
-                        seen.shapeChanged()
-                                && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
-                                        .holdsUpAnUpgradeOf(stamp))
- || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
+                                move.amendment(),
+                                seen.shapeChanged()
+                                        && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
+                                                .holdsUpAnUpgradeOf(stamp))
+                        || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
                 awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
                 awaitsCutover(seen) && move.transplant().takesWholeDatabase()
                         ? ExtensionRows.digests(session)

@@ -218,7 +218,8 @@ final class SchemaExporter {
         String parent = Objects.requireNonNull(key.parent());
         List<String> own = recordKey(key.table());
         List<String> parents = recordKey(parent);
-        boolean keepsToItsPlacement = !ofAGroup && key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())));
+        boolean keepsToItsPlacement =
+                !ofAGroup && key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())));
         if (!keeps(parent)
                 || key.parentKey().stream().anyMatch(column -> doomed.contains(new DropTarget(parent, column)))) {
             leave(key, "points at what the plan replaces in " + parent);

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.shard;
 
-import dev.switchback.stores.postgres.model.LateKey;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
@@ -13,6 +12,7 @@ import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.LateKey;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
@@ -52,8 +52,9 @@ public final class MoveEnding {
     public static void leave(
             DatasetShard datasetShard, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
         MoveSchema transplant = moving.transplant();
-        String restore =
-                !moving.isOld() ? transplant.atContract() + LateKey.comments(transplant) : new Skips(datasetShard.names()).atRemoval(transplant);
+        String restore = !moving.isOld()
+                ? transplant.atContract() + LateKey.comments(transplant)
+                : new Skips(datasetShard.names()).atRemoval(transplant);
         CodeSwap code = new CodeSwap(datasetShard.names());
         SpentCode spent = new SpentCode(datasetShard.names());
         // Dropping the move's triggers waits for readers too.

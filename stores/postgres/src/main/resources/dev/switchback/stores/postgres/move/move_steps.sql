@@ -25,9 +25,8 @@ BEGIN
     _read := ${code}.read_out(ARRAY[k]);
     IF _read._unfit <> '{}' THEN
       -- Its root row may come with the next statement.
-      WITH put_off AS (DELETE FROM ${code}.steps t WHERE xid = _own AND step = _step AND ${versionMatches} RETURNING rekeyed)
-      INSERT INTO ${code}.steps AS t SELECT _own, _step + 1, k.*, rekeyed FROM put_off
-      ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR excluded.rekeyed;
+      WITH put_off AS (DELETE FROM ${code}.steps t WHERE xid = _own AND step IN (_step, _step + 1) AND ${versionMatches} RETURNING rekeyed)
+      INSERT INTO ${code}.steps SELECT _own, _step + 1, k.*, bool_or(rekeyed) FROM put_off;
       CONTINUE;
     END IF;
     UPDATE ${code}.steps t SET ended = true, record = _read._records[1]
@@ -91,8 +90,11 @@ BEGIN
     INSERT INTO ${code}.steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
     _so_far.bytes := _bytes + 2000;
   ELSIF _so_far.bytes <= _most OR _rekeyed THEN
-    INSERT INTO ${code}.steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
-    ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
+    IF _rekeyed THEN
+      UPDATE ${code}.steps SET rekeyed = true WHERE ctid = ANY (ARRAY(
+        SELECT (SELECT ctid FROM ${code}.steps t WHERE xid = _own AND step = _so_far.step AND ${versionMatches}) FROM unnest(_keys) k));
+    END IF;
+    INSERT INTO ${code}.steps SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k ON CONFLICT DO NOTHING;
     IF _so_far.bytes <= _most AND _has_ended THEN
       _so_far.bytes := ${code}.end_step(_so_far.step, _keys, _so_far.bytes, _most);
     ELSIF _so_far.bytes <= _most AND _ends THEN

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.codegen.capture;
 
-import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -11,6 +10,7 @@ import dev.switchback.stores.postgres.codegen.record.GroupPlans;
 import dev.switchback.stores.postgres.codegen.record.LayoutCode;
 import dev.switchback.stores.postgres.codegen.record.RecordCode;
 import dev.switchback.stores.postgres.codegen.record.StoreCode;
+import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
@@ -152,7 +152,15 @@ public final class TriggerCode {
 
     private String markingStatements(MappedTable table) {
         String condition = template.render("move/move_steps#begins_a_statement");
-        return template.with("create", trigger(table, "switchback_statement", Triggers.ANY_WRITE, Triggers.STATEMENT, condition, "never_called()"))
+        return template.with(
+                        "create",
+                        trigger(
+                                table,
+                                "switchback_statement",
+                                Triggers.ANY_WRITE,
+                                Triggers.STATEMENT,
+                                condition,
+                                "never_called()"))
                 .render("move/move_steps#marking_statements");
     }
 

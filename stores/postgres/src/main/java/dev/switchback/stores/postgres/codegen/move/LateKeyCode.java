@@ -12,7 +12,10 @@ public record LateKeyCode(Blueprint blueprint) {
 
     String functions(Move move) {
         List<LateKey> keys = move.isOld() ? List.of() : LateKey.of(move.transplant());
-        return blueprint.template().with("lateKeys", Sql.literal(Json.text(keys))).render("move/move_keys#functions");
+        return blueprint
+                .template()
+                .with("lateKeys", Sql.literal(Json.text(keys)))
+                .render("move/move_keys#functions");
     }
 
     /** The tables must be locked. */
@@ -20,8 +23,12 @@ public record LateKeyCode(Blueprint blueprint) {
         Move move = blueprint.move();
         return move == null || move.isOld()
                 ? ""
-                : "\n" + blueprint.template()
-                        .with("earlierOrder", Sql.literal(blueprint.keys().names().oldCode() + ".key_order"))
-                        .render("move/move_keys#on_activation");
+                : "\n"
+                        + blueprint
+                                .template()
+                                .with(
+                                        "earlierOrder",
+                                        Sql.literal(blueprint.keys().names().oldCode() + ".key_order"))
+                                .render("move/move_keys#on_activation");
     }
 }
