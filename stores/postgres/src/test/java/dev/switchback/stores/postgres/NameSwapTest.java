@@ -248,7 +248,7 @@ class NameSwapTest {
         String rows = "SELECT concat(due, token) FROM orders ORDER BY id";
         List<String> before = rig.database.texts(rows);
 
-        assertThatThrownBy(rig::rollBack).hasMessageContaining("total was renamed");
+        assertThatThrownBy(rig::rollBack).hasMessageContaining("token must allow NULL");
         assertThat(keyType(rig)).isEqualTo("bigint");
 
         assertThat(keyType(rig.discard())).isEqualTo("integer");

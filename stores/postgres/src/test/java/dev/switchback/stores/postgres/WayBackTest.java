@@ -3,6 +3,10 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.api.LockAttempt;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
@@ -56,9 +60,51 @@ class WayBackTest {
     }
 
     @Test
-    void andAlsoBesideARenamedColumnWhoseNameAnotherHasTaken() throws SQLException {
+    void aRenamedColumnGoesBackWithTheNameAndIsStillMirrored() throws SQLException {
         rig.migrate(rig.draft(WIDEN)).database.alter(CHANGES + """
-                ; ALTER TABLE orders RENAME note TO memo; ALTER TABLE orders ADD note integer NOT NULL DEFAULT 7""");
+                ; ALTER TABLE orders RENAME total TO due; ALTER TABLE orders ADD colour text; UPDATE orders SET colour = 'red'""");
+        List<String> changed = rig.database.texts(DEFINITIONS);
+
+        assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);
+        assertThat(keyType()).isEqualTo("integer");
+        rig.database.write("UPDATE orders SET due = 77 WHERE id = 1");
+        assertThat(rig.verify().cutOver().contract().get("1").record()).containsPattern("\"due\": ?77").contains("red");
+    }
+
+    @Test
+    void aSplitsOldTableGetsWhatOnlyTheNewOneGot() throws SQLException {
+        rig.migrate(rig.draft("ALTER TABLE orders SPLIT (total) INTO totals")).database.alter("""
+                ALTER TABLE totals DISABLE TRIGGER USER; UPDATE totals SET total = 5; ALTER TABLE totals ENABLE TRIGGER USER""");
+
+        assertThat(rig.rollBack().database.texts("SELECT total FROM orders")).containsOnly("5");
+    }
+
+    @Test
+    void aRollbackThatWritersKeepDefeatingKeepsItsPlaceInTheQueue() throws SQLException {
+        rig.migrate(rig.draft(WIDEN));
+        try (Connection holder = rig.database.connectApplication()) {
+            Database.execute(holder, "BEGIN; TABLE orders");
+            assertThatThrownBy(rig.impatient()::rollBack).isInstanceOf(StoreException.class);
+
+            var laterTry = CompletableFuture.runAsync(
+                    () -> new PostgresShard(rig.datasetShard())
+                            .apply(rig.orders(), new LockAttempt(4, Duration.ofMillis(1)).needing(Duration.ofSeconds(15))),
+                    Thread::startVirtualThread);
+            while (rig.database.texts("""
+                    SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                    WHERE datname = current_database() AND waitstart < clock_timestamp() - interval '1.1 s'""").isEmpty()) {
+                assertThat(laterTry).isNotDone();
+            }
+            Database.execute(holder, "COMMIT");
+            laterTry.join();
+        }
+        assertThat(keyType()).isEqualTo("integer");
+    }
+
+    @Test
+    void rulesAreAlsoCarriedBesideWhatAmendRefuses() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(CHANGES + """
+                ; ALTER TABLE orders RENAME note TO memo; ALTER TABLE orders ADD note integer NOT NULL DEFAULT random()""");
         List<String> changed = rig.database.texts(DEFINITIONS);
 
         assertThat(rig.discard().database.texts(DEFINITIONS)).isEqualTo(changed);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import java.util.Objects;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -119,6 +120,9 @@ public final class Installer {
             installed = datasetShard.installed().orElseThrow();
         }
         Installed from = installed;
+        if (isOfThisMigration(installed) && expansion != null && expansion.handover() == null && isRollingBack(installed)) {
+            wayBack.carryRows(dataset, attempt);
+        }
         if (expansion == null) {
             new UnvalidatedKeys(datasetShard).validate(installed);
         }
@@ -140,6 +144,16 @@ public final class Installer {
             fences.raise(installed, fences.finish());
         }
         return true;
+    }
+
+    /** Once the old layout is the authority again, whoever empties a new table means no harm to it. */
+    private boolean isRollingBack(Installed installed) {
+        if (!orders.routes().stream().allMatch(route -> route.authority().equals(installed.layout()))) {
+            return false;
+        }
+        try (Session session = datasetShard.server().brief()) {
+            return !session.isTrue(template.with("layout", installed.layout()).render("shard/shard#cut_over"));
+        }
     }
 
     private void inTurn(Runnable rung) {

@@ -127,7 +127,8 @@ public record Regeneration(
         return Optional.of(stamp);
     }
 
-    private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
+    /** Commits the session's transaction, unless the functions have to wait. */
+    void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
         Annexes annexes = new Annexes(datasetShard, installed, move);
         List<String> tables = Stream.concat(installed.tables().stream(), annexes.tables().stream())
                 .toList();

@@ -37,6 +37,10 @@ record Uncarried(Session session, Names names) {
         return changes().stream().map(Change::key).toList();
     }
 
+    List<String> lostNames() {
+        return session.texts(names.template().render("shard/way_back#lost_names"));
+    }
+
     boolean hasRows() {
         return session.isTrue(
                 UntriggeredWrites.withSides(names.template()).render("shard/way_back#has_uncarried_rows"));

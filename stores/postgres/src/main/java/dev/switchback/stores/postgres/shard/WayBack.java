@@ -42,12 +42,17 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     /** False if the migration is being removed, and the tables have changed in a way that only {@link LateChanges} carries. */
     boolean prepare(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        ask(Uncarried::lostNames).stream().findAny().ifPresent(table -> {
+            throw ProblemException.refused(
+                    "schema_changed", table + " was renamed or dropped", "give it that name again until the rollback has ended");
+        });
         carryValues();
         repair(orders, attempt);
         try {
             try (Session session = datasetShard.server().background()) {
                 DeferredDrops.requireDrops(session, datasetShard.names());
             }
+            new RenamedColumns(datasetShard, orders, migration).carry(attempt);
             amend(orders, migration, attempt);
             requireEveryDefinition();
         } catch (ProblemException refused) {
@@ -58,6 +63,23 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             return false;
         }
         return true;
+    }
+
+    /**
+     * For new tables that share no name, before their slices are handed back. A layout that someone has broken cannot be read,
+     * and must not bar the way out of it.
+     */
+    void carryRows(DatasetOrders orders, LockAttempt attempt) {
+        try {
+            repair(orders, attempt);
+        } catch (StoreException | ProblemException e) {
+            if (e instanceof StoreException failed
+                    && failed.kind() != StoreException.Kind.FAILED
+                    && failed.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            LOG.warn("{}: what went past our triggers cannot be read from the new tables: {}", orders.name(), e.getMessage());
+        }
     }
 
     private void amend(DatasetOrders orders, MigrationOrders migration, LockAttempt attempt) {

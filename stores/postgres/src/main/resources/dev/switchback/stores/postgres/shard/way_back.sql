@@ -15,6 +15,9 @@ WHERE kind IN (${rules}) AND definition !~ '^FOREIGN KEY| NOT VALID$'
   AND (waiting, kind, name) NOT IN (SELECT holder, kind, name FROM fact WHERE definition NOT LIKE '% NOT VALID')
 ORDER BY 1, 2, 3
 
+-- name: lost_names
+SELECT r ->> 'table' FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r WHERE to_regclass(r ->> 'table') IS NULL
+
 -- name: unnumber
 -- An amendment that the controllers do not know must not pass for their next one, which a shard takes only once.
 UPDATE ${code}.carried SET amendment = ${amendment} WHERE amendment > ${amendment};
@@ -32,6 +35,22 @@ FROM ${state}.state LEFT JOIN ${state}.mirror ON true
 -- name: reopen_round
 UPDATE ${state}.mirror SET verified_round = round - 1, round_fingerprint = ''
 WHERE verified_round = round OR repair IS DISTINCT FROM 'NEW';
+
+-- name: rename_columns
+-- What reads differently only for the new names is agreed. What differs under the earlier names too is still to be carried.
+${takeBack}
+SELECT set_config('switchback.redefined', coalesce(json_agg(r), '[]')::text, true) FROM (SELECT holder, kind, name FROM ${code}.redefined) r;
+${renameBoth}
+UPDATE ${code}.agreed SET name = c.now, unmake = replace(unmake, format(' ALTER %I ', c.was), format(' ALTER %I ', c.now))
+FROM json_to_recordset(${renamed}) c(relation text, was text, now text)
+WHERE (holder, name) = (c.relation, c.was) AND kind IN (${ofAColumn});
+SELECT ${code}.agree(json_agg(r)) FROM (
+  SELECT holder, kind, name FROM ${code}.redefined
+  EXCEPT
+  SELECT holder, kind, coalesce(c.now, name)
+  FROM json_to_recordset(current_setting('switchback.redefined')::json) k(holder text, kind text, name text)
+  LEFT JOIN json_to_recordset(${renamed}) c(relation text, was text, now text)
+    ON (holder, name) = (c.relation, c.was) AND kind IN (${ofAColumn})) r;
 
 -- name: add_columns
 -- Gives the waiting table these columns of the named one, empty. Their defaults and rules are definitions of their own.
