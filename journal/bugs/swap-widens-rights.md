@@ -23,3 +23,6 @@ One more `ALTER TABLE` for each table under the lock. A database with such a gra
 ## What is left
 If such a role first passes a right on in the window, a rollback grants it as the owner, and only the owner can then revoke it. PostgreSQL lets nobody grant in the name of a role that they cannot take.
 The other choices were to bar the rollback, or to take a right from a running application.
+
+## What failed on the way
+The first version took default privileges from every plan's partitions, and `LadderTest` could no longer write a split's. A table with a name of its own now keeps them, unless it has row security.

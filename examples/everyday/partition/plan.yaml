@@ -7,7 +7,7 @@ to:
   keep: [order_lines, deliveries]
   create: |
     CREATE TABLE orders (
-      LIKE orders INCLUDING ALL EXCLUDING INDEXES, PRIMARY KEY (id), FOREIGN KEY (customer_id) REFERENCES customers)
+      LIKE orders INCLUDING ALL EXCLUDING INDEXES, PRIMARY KEY (id))
       PARTITION BY RANGE (id);
     CREATE TABLE orders_early PARTITION OF orders FOR VALUES FROM (MINVALUE) TO (400);
     CREATE TABLE orders_late PARTITION OF orders FOR VALUES FROM (400) TO (MAXVALUE);

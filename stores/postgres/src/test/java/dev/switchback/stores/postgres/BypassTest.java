@@ -49,8 +49,9 @@ class BypassTest {
         assertThat(advice(rig.verify().verify())).containsExactly(Remedies.REPAIR_FROM_OLD);
         assertThat(advice(rig.repair(RepairSource.OLD))).isEmpty();
 
+        rig.rollBack();
         writePastOurTriggers("tasks", 2);
-        assertThat(advice(rig.rollBack().verify())).containsExactly(Remedies.REPAIR_FROM_NEW);
+        assertThat(advice(rig.verify())).containsExactly(Remedies.REPAIR_FROM_NEW);
     }
 
     @Test

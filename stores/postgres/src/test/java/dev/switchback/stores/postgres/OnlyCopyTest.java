@@ -98,7 +98,7 @@ class OnlyCopyTest {
 
     @Test
     void removingASplitKeepsTheNewRowsOfARecordThatDiffers() throws SQLException {
-        try (Rig rig = new Rig(JOBS, OF_JOBS).adopt().migrate(toTasks(""))) {
+        try (Rig rig = new Rig(JOBS, OF_JOBS).adopt().migrate(toTasks("")).rollBack()) {
             rig.database.alter(pastOurTriggers("tasks", "UPDATE tasks SET tries = 7 WHERE id = 2"));
 
             assertThat(kept(rig.verify().discard().database, "fields ->> 'id', fields ->> 'tries'"))

@@ -3,15 +3,15 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchback.stores.postgres.shard.PostgresShard;
-import dev.switchback.stores.api.LockAttempt;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,12 +68,16 @@ class WayBackTest {
         assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);
         assertThat(keyType()).isEqualTo("integer");
         rig.database.write("UPDATE orders SET due = 77 WHERE id = 1");
-        assertThat(rig.verify().cutOver().contract().get("1").record()).containsPattern("\"due\": ?77").contains("red");
+        assertThat(rig.verify().cutOver().contract().get("1").record())
+                .containsPattern("\"due\": ?77")
+                .contains("red");
     }
 
     @Test
     void aSplitsOldTableGetsWhatOnlyTheNewOneGot() throws SQLException {
-        rig.migrate(rig.draft("ALTER TABLE orders SPLIT (total) INTO totals")).database.alter("""
+        rig.migrate(rig.draft("ALTER TABLE orders SPLIT (total) INTO totals"))
+                .database
+                .alter("""
                 ALTER TABLE totals DISABLE TRIGGER USER; UPDATE totals SET total = 5; ALTER TABLE totals ENABLE TRIGGER USER""");
 
         assertThat(rig.rollBack().database.texts("SELECT total FROM orders")).containsOnly("5");
@@ -88,7 +92,9 @@ class WayBackTest {
 
             var laterTry = CompletableFuture.runAsync(
                     () -> new PostgresShard(rig.datasetShard())
-                            .apply(rig.orders(), new LockAttempt(4, Duration.ofMillis(1)).needing(Duration.ofSeconds(15))),
+                            .apply(
+                                    rig.orders(),
+                                    new LockAttempt(4, Duration.ofMillis(1)).needing(Duration.ofSeconds(15))),
                     Thread::startVirtualThread);
             while (rig.database.texts("""
                     SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)

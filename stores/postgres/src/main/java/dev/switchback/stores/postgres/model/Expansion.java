@@ -120,10 +120,12 @@ public record Expansion(
                     table.foreignKeys(),
                     each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
             forTheCopy.append(table.indexIfMissing(key));
-            // A right on a partition would pass its table's policies, and outlast a REVOKE on that.
-            forTheCopy.append(DefaultPrivileges.revokeOn(table.partitions().stream()
-                    .map(each -> "TABLE " + each.name())
-                    .toList()));
+            // A right on a partition would pass its table's policies, or outlast a REVOKE on the name that it takes.
+            if (table.rowSecurity() || old.givesUpName(plan, spec)) {
+                forTheCopy.append(DefaultPrivileges.revokeOn(table.partitions().stream()
+                        .map(each -> "TABLE " + each.name())
+                        .toList()));
+            }
             // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
             for (String leaf : table.leaves()) {
                 if (!session.isTrue(

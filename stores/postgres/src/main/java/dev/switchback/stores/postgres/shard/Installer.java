@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.shard;
 
-import java.util.Objects;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -120,7 +119,10 @@ public final class Installer {
             installed = datasetShard.installed().orElseThrow();
         }
         Installed from = installed;
-        if (isOfThisMigration(installed) && expansion != null && expansion.handover() == null && isRollingBack(installed)) {
+        if (isOfThisMigration(installed)
+                && expansion != null
+                && expansion.handover() == null
+                && isRollingBack(installed)) {
             wayBack.carryRows(dataset, attempt);
         }
         if (expansion == null) {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.LockAttempt;
@@ -15,7 +16,6 @@ import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import dev.switchback.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,12 +26,15 @@ record RenamedColumns(DatasetShard datasetShard, DatasetOrders orders, Migration
     /** It does nothing unless it can carry them all. */
     void carry(LockAttempt attempt) {
         Installed installed = datasetShard.installed().orElseThrow();
-        if (!installed.swapped() || orders.layout().record() != null || !orders.layout().isOnlyAlteredBy(migration.plan())) {
+        if (!installed.swapped()
+                || orders.layout().record() != null
+                || !orders.layout().isOnlyAlteredBy(migration.plan())) {
             return;
         }
         datasetShard.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
             CodeVersion stamp = CodeVersion.read(session, datasetShard.names());
-            if (stamp.amendment() == CodeVersion.numberOf(migration.amendment()) && !inBothTables(session, installed).isEmpty()) {
+            if (stamp.amendment() == CodeVersion.numberOf(migration.amendment())
+                    && !inBothTables(session, installed).isEmpty()) {
                 session.execute(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
                 rename(session, installed);
                 new Regeneration(datasetShard, orders.layout(), migration.layout(), null, migration.amendment())
@@ -55,7 +58,8 @@ record RenamedColumns(DatasetShard datasetShard, DatasetOrders orders, Migration
 
     private List<Column> inBothTables(Session session, Installed installed) {
         List<Column> both = new ArrayList<>();
-        List<Column> changed = new Changes(session, datasetShard.names()).found().columns();
+        List<Column> changed =
+                new Changes(session, datasetShard.names()).found().columns();
         for (Column column : changed) {
             String was = column.was();
             if (was == null) {
@@ -66,7 +70,11 @@ record RenamedColumns(DatasetShard datasetShard, DatasetOrders orders, Migration
                     .findAny()
                     .orElse(null);
             boolean isTakenByAnAddedOne = changed.contains(new Column(column.relation(), null, was));
-            if (pair == null || isTakenByAnAddedOne || column.now() == null || was.equals(column.now()) || isKnownByName(session, pair, was)) {
+            if (pair == null
+                    || isTakenByAnAddedOne
+                    || column.now() == null
+                    || was.equals(column.now())
+                    || isKnownByName(session, pair, was)) {
                 return List.of();
             }
             both.addAll(List.of(column, new Column(pair.staged(), was, column.now())));
@@ -81,8 +89,11 @@ record RenamedColumns(DatasetShard datasetShard, DatasetOrders orders, Migration
                 || MappedTable.ownKey(Table.require(session, pair.staged())).contains(column)
                 || orders.layout().tables().stream()
                         .flatMap(table -> table.recordKey().stream())
-                        .anyMatch(part -> part.equals(column) || Table.spelled(part).equals(column))
-                || amended.columns().stream().anyMatch(added -> added.column().name().equals(column))
-                || amended.widenings().stream().anyMatch(widened -> widened.column().equals(column));
+                        .anyMatch(part ->
+                                part.equals(column) || Table.spelled(part).equals(column))
+                || amended.columns().stream()
+                        .anyMatch(added -> added.column().name().equals(column))
+                || amended.widenings().stream()
+                        .anyMatch(widened -> widened.column().equals(column));
     }
 }

@@ -44,7 +44,9 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         ask(Uncarried::lostNames).stream().findAny().ifPresent(table -> {
             throw ProblemException.refused(
-                    "schema_changed", table + " was renamed or dropped", "give it that name again until the rollback has ended");
+                    "schema_changed",
+                    table + " was renamed or dropped",
+                    "give it that name again until the rollback has ended");
         });
         carryValues();
         repair(orders, attempt);
@@ -78,7 +80,10 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
                     && failed.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
-            LOG.warn("{}: what went past our triggers cannot be read from the new tables: {}", orders.name(), e.getMessage());
+            LOG.warn(
+                    "{}: what went past our triggers cannot be read from the new tables: {}",
+                    orders.name(),
+                    e.getMessage());
         }
     }
 
