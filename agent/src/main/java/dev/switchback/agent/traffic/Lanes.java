@@ -46,6 +46,7 @@ public final class Lanes {
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
+    private long singlyUntilNanos = System.nanoTime();
 
     /**
      * @param headStart how long a running group has the store to itself, unless many are waiting
@@ -64,9 +65,18 @@ public final class Lanes {
             openLane();
         }
         queue.add(pending);
-        if (gathering.isEnough(queue.size()) || pending.isBatch()) {
+        if (gathering.isEnough(queue.size()) || goesAlone(pending)) {
             notifyAll();
         }
+    }
+
+    /** For that long, each request is a group of its own. */
+    synchronized void goSingly(Duration time) {
+        singlyUntilNanos = System.nanoTime() + time.toNanos();
+    }
+
+    private boolean goesAlone(Pending pending) {
+        return pending.isBatch() || System.nanoTime() - singlyUntilNanos < 0;
     }
 
     /** Answers the requests that have waited too long, as they do while the store hangs. */
@@ -176,7 +186,7 @@ public final class Lanes {
 
     private List<Pending> nextGroup() {
         List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
-        if (group.isEmpty() || group.getFirst().isBatch() || queue.size() <= BACKLOG) {
+        if (group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
             return group;
         }
         // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.
@@ -187,8 +197,8 @@ public final class Lanes {
 
     /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
     private synchronized void gather() {
-        // A batch goes alone, so it has nobody to wait for.
-        while (queue.isEmpty() || !queue.getFirst().isBatch()) {
+        // One that goes alone has nobody to wait for.
+        while (queue.isEmpty() || !goesAlone(queue.getFirst())) {
             long left = gathering.nanosLeft(queue.size(), System.nanoTime());
             if (left == 0) {
                 return;
@@ -222,7 +232,7 @@ public final class Lanes {
             group.add(next);
             bytes += next.bytes();
             next.keys().forEach(key -> writes.merge(key, 1, Integer::sum));
-            if (next.isBatch()) {
+            if (goesAlone(next)) {
                 break;
             }
         }

@@ -47,6 +47,9 @@ public final class Traffic {
     /** The server builds a whole group's records before it finds them too large, so that must not happen often. */
     private static final Duration READ_APART_FOR = Duration.ofSeconds(20);
 
+    /** The store decides each time whether writes may share a commit. A no costs a call, and a line in its log. */
+    private static final Duration WRITE_SINGLY_FOR = Duration.ofMinutes(1);
+
     private final Authority authority;
     private final Slicing slicing;
     private final int shard;
@@ -212,6 +215,9 @@ public final class Traffic {
                         "store_refuses_writes",
                         String.valueOf(e.getMessage()),
                         "free its disk, or make it writable; this clears with the next write");
+            }
+            if (e.isUnshareable()) {
+                writes.goSingly(WRITE_SINGLY_FOR);
             }
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
             if (isTooLarge(e) && group.size() > 1) {

@@ -64,6 +64,18 @@ class LanesTest {
     }
 
     @Test
+    void writesGoSinglyForAsLongAsTheyAreToldTo() {
+        for (Duration time : List.of(Duration.ofHours(1), Duration.ZERO)) {
+            lanes.goSingly(time);
+            write("a");
+            write("b");
+            write("a");
+            runLanes();
+        }
+        assertThat(groups).containsExactly("a", "b", "a", "a b a");
+    }
+
+    @Test
     void writesThatComeTogetherWakeOneLaneAndWhatItLeavesWakesAnother() {
         write("a");
         write("b");

@@ -19,7 +19,8 @@ public interface Authority {
 
     /**
      * Commits independent writes together, in order, with one reply for each. A write that is stale or whose condition
-     * fails does not affect the others; a {@link StoreException} is about all of them.
+     * fails does not affect the others; a {@link StoreException} is about all of them. Where the user's code could tell that they
+     * share a transaction, it is {@link StoreException#isUnshareable unshareable}.
      *
      * @param rowWait how long to wait for a record that someone else has locked
      */

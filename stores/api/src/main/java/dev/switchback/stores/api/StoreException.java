@@ -29,6 +29,10 @@ public final class StoreException extends RuntimeException {
     /** The code of an {@code UNREACHABLE} shard whose address leads to another shard. */
     public static final String WRONG_SHARD = "wrong_shard";
 
+    /** The message of a {@code CONTENDED} group of writes that must be sent one by one. A code would not outlast a move's verdict. */
+    public static final String UNSHAREABLE =
+            "the tables' triggers or functions could tell that clients share a transaction, so each gets its own";
+
     /** Only {@code LOST} may have taken effect. */
     public enum Kind {
         /** No connection could be had. */
@@ -94,6 +98,10 @@ public final class StoreException extends RuntimeException {
     @Override
     public String getMessage() {
         return Objects.requireNonNull(super.getMessage());
+    }
+
+    public boolean isUnshareable() {
+        return kind == Kind.CONTENDED && getMessage().equals(UNSHAREABLE);
     }
 
     public Kind kind() {

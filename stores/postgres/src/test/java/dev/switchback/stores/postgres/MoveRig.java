@@ -665,7 +665,9 @@ final class MoveRig implements AutoCloseable {
     private void commit(Held held) {
         if (side(true).decisions().land(held.sealed()) instanceof Verdict.No no) {
             held.rollBack();
-            throw new StoreException(StoreException.Kind.REJECTED, "misfit", no.message(), null);
+            throw no.cause() == Verdict.Cause.BUSY
+                    ? new StoreException(StoreException.Kind.CONTENDED, "shard_busy", no.message(), null)
+                    : new StoreException(StoreException.Kind.REJECTED, "misfit", no.message(), null);
         }
         held.commit();
     }

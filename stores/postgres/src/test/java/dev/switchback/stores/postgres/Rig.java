@@ -26,10 +26,12 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -45,6 +47,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -430,7 +433,22 @@ final class Rig implements AutoCloseable {
     }
 
     List<DataReply> group(Operation... writes) {
-        return shard.authority().write(List.of(writes), ROW_WAIT).replies();
+        return asAnAgentWrites(shard.authority(), ROW_WAIT, writes);
+    }
+
+    /** Together if the store lets them be, and otherwise one by one. */
+    static List<DataReply> asAnAgentWrites(Authority authority, Duration rowWait, Operation... writes) {
+        try {
+            return authority.write(List.of(writes), rowWait).replies();
+        } catch (StoreException e) {
+            if (!e.isUnshareable()) {
+                throw e;
+            }
+            return Stream.of(writes)
+                    .map(write ->
+                            authority.write(List.of(write), rowWait).replies().getFirst())
+                    .toList();
+        }
     }
 
     static List<RecordResult> served(DataReply reply) {

@@ -17,6 +17,69 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedCommitTest {
     private static final String GUESTS =
             "CREATE TABLE guests (id integer PRIMARY KEY, seat integer); INSERT INTO guests VALUES (1, 1), (2, 2);";
+    static final String NOTE = """
+            CREATE TABLE transactions (id bigint);
+            CREATE FUNCTION noted() RETURNS integer LANGUAGE sql AS 'INSERT INTO public.transactions VALUES (txid_current()) RETURNING 1';
+            CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.noted(); RETURN NULL; END';
+            """;
+    private static final String BILLS = """
+            CREATE TABLE bills (guest integer PRIMARY KEY REFERENCES guests ON DELETE CASCADE);
+            CREATE TABLE items (bill integer REFERENCES bills ON DELETE SET NULL) PARTITION BY LIST (bill);
+            CREATE TABLE all_items PARTITION OF items DEFAULT;
+            INSERT INTO bills VALUES (1), (2);
+            INSERT INTO items VALUES (1), (2);
+            """;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TRIGGER note AFTER UPDATE ON guests FOR EACH ROW EXECUTE FUNCTION note()",
+                "ALTER TABLE guests ADD CHECK (noted() = 1) NOT VALID"
+            })
+    void writesShareATransactionOnlyUntilTheUsersCodeCouldTell(String change) throws SQLException {
+        try (Rig rig = adopted(NOTE)) {
+            assertShareATransaction(rig);
+
+            rig.database.alter(change);
+            rig.group(seat(rig, "1", 5), seat(rig, "2", 6), seat(rig, "1", 7)).forEach(Rig::served);
+
+            assertThat(rig.database.texts("SELECT DISTINCT id FROM transactions"))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    void thatGoesForATriggerThatOnlyActionsReach() throws SQLException {
+        try (Rig rig = adopted(NOTE + BILLS)) {
+            assertShareATransaction(rig);
+
+            rig.database.alter("CREATE TRIGGER note AFTER UPDATE ON all_items FOR EACH ROW EXECUTE FUNCTION note()");
+            rig.group(
+                            rig.operation(Operation.Kind.DELETE, List.of("1"), null),
+                            rig.operation(Operation.Kind.DELETE, List.of("2"), null))
+                    .forEach(Rig::served);
+
+            assertThat(rig.database.texts("SELECT DISTINCT id FROM transactions"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void andForOneOnASplitsNewTable() throws SQLException {
+        try (Rig rig = adopted(NOTE).migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                {"keep": ["guests"], "drop_at_contract": ["guests.seat"],
+                 "create": "CREATE TABLE seats (id int PRIMARY KEY, seat int)",
+                 "tables": {"seats": {"record_key": ["id"], "rows": "SELECT id, seat FROM record WHERE seat IS NOT NULL"}},
+                 "record": "SELECT id, s.seat FROM guests LEFT JOIN seats s USING (id)"}""")))) {
+            assertShareATransaction(rig);
+
+            rig.database.alter("CREATE TRIGGER note AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION note()");
+            rig.group(seat(rig, "1", 5), seat(rig, "2", 6)).forEach(Rig::served);
+
+            assertThat(rig.database.texts("SELECT DISTINCT id FROM transactions"))
+                    .hasSize(2);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -46,6 +109,11 @@ class SharedCommitTest {
 
             assertThat(rig.batch(writes)).isInstanceOf(DataReply.Served.class);
         }
+    }
+
+    private static void assertShareATransaction(Rig rig) throws SQLException {
+        rig.group(seat(rig, "1", 3), seat(rig, "2", 4)).forEach(Rig::served);
+        assertThat(rig.database.texts("SELECT DISTINCT xmin::text FROM guests")).hasSize(1);
     }
 
     private static void assertRejected(Rig rig, Operation... writes) {

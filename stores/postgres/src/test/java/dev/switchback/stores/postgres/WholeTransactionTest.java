@@ -311,6 +311,22 @@ class WholeTransactionTest {
     }
 
     @Test
+    void clientsShareATransactionOnlyUntilATriggerOfTheOldStoreCouldTell() throws SQLException {
+        cutOver("""
+                CREATE TABLE cards (account integer REFERENCES accounts ON DELETE CASCADE);
+                INSERT INTO cards VALUES (1), (2);""");
+        write(patch("1", "{\"balance\": 1}"), patch("2", "{\"balance\": 1}"));
+        assertThat(rig.next.getFirst().texts("SELECT DISTINCT xmin::text FROM accounts WHERE id <= 2"))
+                .hasSize(1);
+
+        rig.old.alter(SharedCommitTest.NOTE
+                + "CREATE TRIGGER note AFTER DELETE ON cards FOR EACH ROW EXECUTE FUNCTION note()");
+        write(rig.operation(Kind.DELETE, List.of("1"), null), rig.operation(Kind.DELETE, List.of("2"), null));
+
+        assertThat(rig.old.texts("SELECT DISTINCT id FROM transactions")).hasSize(2);
+    }
+
+    @Test
     void aTransactionThatResetsItsSettingsLosesNoStep() throws SQLException {
         cutOver(HISTORY);
 
@@ -357,7 +373,7 @@ class WholeTransactionTest {
     }
 
     private void write(Operation... group) {
-        rig.holding().write(List.of(group), Duration.ofSeconds(20)).replies().forEach(Rig::served);
+        Rig.asAnAgentWrites(rig.holding(), Duration.ofSeconds(20), group).forEach(Rig::served);
     }
 
     private void assertRefused(Operation... group) {

@@ -44,6 +44,9 @@ final class PostgresDecisions implements Decisions {
                     .getFirst();
             return verdict instanceof Verdict.Yes ? awaitOtherMoves(session) : verdict;
         } catch (StoreException e) {
+            if (e.isUnshareable()) {
+                return new Verdict.No(Verdict.Cause.BUSY, "40001", e.getMessage());
+            }
             if (e.kind() == StoreException.Kind.CONTENDED) {
                 return new Verdict.No(
                         Verdict.Cause.BUSY, "40001", "a row that it needs in the old store was locked, or had changed");

@@ -51,6 +51,7 @@ CREATE FUNCTION ${code}.store_sealed(_link integer, _parcel ${code}.parcel, _wri
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '500ms' AS $switchback$
 DECLARE
   _steps ${code}.step[] := nullif(_written_steps, '');
+  _is_shared boolean := EXISTS (SELECT FROM unnest(_steps) WHERE step = -3);
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
   _items ${code}.item[] := ${code}.unpack(_parcel);
   _refusal ${code}.refusal;
@@ -63,11 +64,17 @@ BEGIN
         pg_size_pretty(${stepBytes}::bigint)))::${code}.refusal;
     END IF;
   END IF;
+  IF _is_shared THEN
+    _ignored := ${code}.require_shareable();
+  END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
   _refusal := ${code}.store_whole(_link, _items,
                                   CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
+  END IF;
+  IF _is_shared THEN
+    _ignored := ${code}.require_shareable();
   END IF;
   _ignored := ${code}.keep_added(_parcel, _items);
   IF ${hasSequences} THEN

@@ -6,6 +6,7 @@
 -- No row is ever committed. Step 0 has all of a transaction's keys, and a row at step -1 says that some statements are
 -- left out. One at step -2 says that they are statements on mapped tables. A step has ended once its records are here.
 -- It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
+-- A row at step -3 says that separate clients share the transaction.
 CREATE TABLE ${code}.steps (
   xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false,
     record text,

@@ -1,14 +1,17 @@
 package dev.switchback.stores.postgres.codegen.record;
 
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 
-/** Fills in effects.sql, and the functions of write_order.sql. */
+/** Fills in effects.sql, and the functions of write_order.sql and shared_commit.sql. */
 public record Effects(Blueprint blueprint) {
     String functions() {
         SqlTemplate template = blueprint
                 .template()
+                .with("isPlain", isPlain())
+                .with("unshareable", Sql.literal(StoreException.UNSHAREABLE))
                 .with("plainOnce", isPlain().replace(".is_plain()", ".is_plain_when_planned()"))
                 .with(
                         "tablesAndKeys",
@@ -18,6 +21,7 @@ public record Effects(Blueprint blueprint) {
                                         + Sql.textArray(table.key()) + ")"));
         return template.render("codegen/record/effects#functions") + "\n"
                 + template.render("codegen/record/write_order#functions") + "\n"
+                + template.render("codegen/record/shared_commit#functions") + "\n"
                 + new References(blueprint).functions();
     }
 

@@ -58,6 +58,9 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 "afterMirror",
                                 new PendingCode(blueprint).afterMirror(template, "codegen/serve/routed#after_mirror"))
                         .with("beforeWrite", moving ? template.render("move/move_outbox#before_write") : "")
+                        .with(
+                                "tellOldStore",
+                                moving ? template.render("codegen/record/shared_commit#tell_old_store") : "")
                         .with("isOfLink", moving ? template.fill("${linkOfK} = _link") : "true")
                         .with("afterRead", moving ? template.render("move/move_outbox#after_read") : "")
                         .with(

@@ -55,6 +55,7 @@ RETURNS SETOF ${code}.result LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' 
 #variable_conflict use_column
 DECLARE
   _all ${code}.key[] := ${code}.keys_of(_parts);
+  _is_shared boolean := NOT _atomic AND cardinality(_kinds) > 1;
   _fences bigint[];
   _asked ${code}.operation[];
   _operations ${code}.operation[];
@@ -77,6 +78,9 @@ BEGIN
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 ${beforeWrite}
 ${requireUnloaded}
+  IF _is_shared THEN
+    _ignored := ${code}.require_shareable();
+  END IF;
 
   SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, ${writeIsStale}, body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames}),
@@ -174,6 +178,10 @@ ${afterMirror}
       FROM unnest(_unfinished) u
       LEFT JOIN (SELECT ${keyNames}, max(n) AS n FROM unnest(_asked) GROUP BY ${keyNames}) k USING (n)
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${loadOld})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+  END IF;
+  IF _is_shared THEN
+    _ignored := ${code}.require_shareable();
+${tellOldStore}
   END IF;
 ${requireNoLoadSince}
 ${leave}
