@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,7 +15,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A pool's connection to the port, borrowed at its first use. It and its statements change nothing but some failures. */
+/** A pool's connection to the port, borrowed at its first use. It and its parts change nothing but some failures. */
 final class PortConnection {
     private static final String NO_STORE_OPENED = "57P03";
     private static final Set<String> RUN_IT_AGAIN = Set.of("40001", "08001", NotAuthorityException.STATE);
@@ -24,15 +23,30 @@ final class PortConnection {
     private static final Set<String> NO_EFFECT =
             Set.of("40001", NO_STORE_OPENED, NotAuthorityException.STATE, "08006", "57P01", "53300", "53200", "54000");
 
+    /** The driver's interfaces that can commit, or lead to one that can. They go by name, since the application brings the driver. */
+    private static final Set<String> PARTS = Set.of(
+            "java.sql.Statement",
+            "java.sql.PreparedStatement",
+            "java.sql.CallableStatement",
+            "java.sql.ResultSet",
+            "java.sql.DatabaseMetaData",
+            "org.postgresql.core.QueryExecutor",
+            "org.postgresql.copy.CopyOperation");
+
+    /** Beside those named {@code exec}. The driver cancels a COPY whose end has failed, and throws what that gives instead. */
+    private static final Set<String> END_A_STATEMENT =
+            Set.of("insertRow", "updateRow", "deleteRow", "startCopy", "readFromCopy", "endCopy", "cancelCopy");
+
     interface Lender {
         Connection lend() throws SQLException;
     }
 
     private final Lender lender;
     private final RouteCache routes;
-    private final Connection proxy = proxy(Connection.class, this::onConnection);
+    private final Connection proxy = (Connection) Proxies.of(Connection.class, this::onConnection);
     private volatile @Nullable Connection borrowed;
     private volatile boolean closed;
+    private volatile boolean autoCommit;
 
     private PortConnection(Lender lender, RouteCache routes) {
         this.lender = lender;
@@ -51,18 +65,44 @@ final class PortConnection {
         if (borrowed == null && (closes || method.getName().equals("isClosed"))) {
             return closes ? null : closed;
         }
-        Object result = call(borrow(), method, arguments);
-        return result instanceof Statement statement && Statement.class.isAssignableFrom(method.getReturnType())
-                ? proxy(method.getReturnType(), new OnStatement(statement))
-                : result;
+        return watched(call(borrow(), method, arguments), self, method, arguments);
     }
 
-    private final class OnStatement implements InvocationHandler {
-        private final Statement statement;
+    private @Nullable Object watched(
+            @Nullable Object result, Object maker, Method method, @Nullable Object[] arguments) {
+        boolean isPart = method.getName().equals("unwrap")
+                ? arguments[0] instanceof Class<?> wanted && wanted.isInterface()
+                : PARTS.contains(method.getReturnType().getName());
+        return result != null && isPart ? Proxies.of(result.getClass(), new OnPart(result, maker)) : result;
+    }
+
+    private final class OnPart implements InvocationHandler {
+        private final Object part;
+        private final Object maker;
         private volatile boolean batchIsLost;
 
-        OnStatement(Statement statement) {
-            this.statement = statement;
+        OnPart(Object part, Object maker) {
+            this.part = part;
+            this.maker = maker;
+        }
+
+        private @Nullable Object answer(Object self, Method method, @Nullable Object[] arguments) throws Throwable {
+            if (method.getName().equals("getStatement") && maker instanceof Statement) {
+                return maker;
+            }
+            return switch (method.getName()) {
+                case "getConnection" -> proxy;
+                // A class has no proxy, but this one does all its work through the connection that it is given.
+                case "getCopyAPI" -> {
+                    Class<?> manager = method.getReturnType();
+                    Class<?> connection =
+                            Class.forName("org.postgresql.core.BaseConnection", false, manager.getClassLoader());
+                    yield connection.isInstance(self)
+                            ? manager.getConstructor(connection).newInstance(self)
+                            : call(part, method, arguments);
+                }
+                default -> watched(call(part, method, arguments), self, method, arguments);
+            };
         }
 
         /** The driver empties a batch that fails. Run again as the failure advises, it would succeed with no rows. */
@@ -75,7 +115,7 @@ final class PortConnection {
             }
             batchIsLost &= !name.equals("addBatch") && !name.equals("clearBatch");
             try {
-                return name.equals("getConnection") ? proxy : call(statement, method, arguments);
+                return answer(self, method, arguments);
             } catch (SQLException failure) {
                 batchIsLost |= runsBatch && RUN_IT_AGAIN.contains(String.valueOf(failure.getSQLState()));
                 throw failure;
@@ -105,15 +145,25 @@ final class PortConnection {
 
     private @Nullable Object call(Object target, Method method, @Nullable Object[] arguments) throws Throwable {
         String name = method.getName();
-        // Asked beforehand, since a lost connection no longer tells.
         boolean mayCommit = name.equals("commit")
                 || name.equals("setAutoCommit")
-                || (name.startsWith("execute") && borrow().getAutoCommit());
+                || ((name.startsWith("exec") || END_A_STATEMENT.contains(name)) && isAutoCommit());
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException failed) {
             throw failed.getCause() instanceof SQLException known ? translated(known, mayCommit) : failed.getCause();
         }
+    }
+
+    /** A lost connection no longer tells. */
+    private boolean isAutoCommit() throws SQLException {
+        Connection connection = borrow();
+        try {
+            autoCommit = connection.getAutoCommit();
+        } catch (SQLException lost) {
+            // The call itself will say what is wrong.
+        }
+        return autoCommit;
     }
 
     private SQLException translated(SQLException failure, boolean mayCommit) {
@@ -154,20 +204,5 @@ final class PortConnection {
 
     private static boolean isLoss(@Nullable Throwable failure) {
         return failure != null && (failure instanceof IOException || isLoss(failure.getCause()));
-    }
-
-    /** It has an identity of its own, and unwraps to itself where it can. */
-    @SuppressWarnings("ReferenceEquality")
-    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
-        InvocationHandler withIdentity = (self, method, arguments) -> switch (method.getName()) {
-            case "equals" -> self == arguments[0];
-            case "hashCode" -> System.identityHashCode(self);
-            case "toString" -> "Switchback " + type.getSimpleName();
-            case "unwrap" ->
-                ((Class<?>) arguments[0]).isInstance(self) ? self : handler.invoke(self, method, arguments);
-            default -> handler.invoke(self, method, arguments);
-        };
-        return type.cast(
-                Proxy.newProxyInstance(PortConnection.class.getClassLoader(), new Class<?>[] {type}, withIdentity));
     }
 }

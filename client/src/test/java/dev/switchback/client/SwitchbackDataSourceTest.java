@@ -14,6 +14,8 @@ import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Which pool is picked, and which failures are renamed. A plain server that is told a name stands in for the port. */
@@ -183,6 +187,51 @@ class SwitchbackDataSourceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"insertRow", "updateRow", "deleteRow", "statement", "metadata", "copyIn", "copyOut"})
+    void aLostCommitIsUnknownByWhicheverWayItWasAskedFor(String way) throws SQLException {
+        route(OLD, 1, 1);
+        try (Connection connection =
+                builder().store("main", pools("notes")).build().getConnection()) {
+            one(connection, """
+                    CREATE TEMP TABLE paid (id int PRIMARY KEY);
+                    INSERT INTO paid VALUES (1);
+                    CREATE FUNCTION pg_temp.slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(30); RETURN NULL; END';
+                    CREATE CONSTRAINT TRIGGER slow AFTER INSERT OR UPDATE OR DELETE ON paid INITIALLY DEFERRED
+                      FOR EACH ROW EXECUTE FUNCTION pg_temp.slow()""");
+            Statement statement = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+            ResultSet rows = statement.executeQuery("SELECT id FROM paid");
+            rows.next();
+            if (way.equals("insertRow")) {
+                rows.moveToInsertRow();
+            }
+            rows.updateInt(1, 2);
+            connection.setNetworkTimeout(Runnable::run, 2_000);
+
+            assertState("08007", () -> {
+                switch (way) {
+                    case "insertRow" -> rows.insertRow();
+                    case "updateRow" -> rows.updateRow();
+                    case "deleteRow" -> rows.deleteRow();
+                    case "copyIn" ->
+                        connection
+                                .unwrap(PGConnection.class)
+                                .getCopyAPI()
+                                .copyIn("COPY paid FROM STDIN", new StringReader("2"));
+                    case "copyOut" ->
+                        new CopyManager((BaseConnection) connection.unwrap(PGConnection.class))
+                                .copyOut("COPY (DELETE FROM paid RETURNING id) TO STDOUT", new StringWriter());
+                    default ->
+                        one(
+                                way.equals("statement")
+                                        ? rows.getStatement().getConnection()
+                                        : connection.getMetaData().getConnection(),
+                                "DELETE FROM paid");
+                }
+            });
+        }
+    }
+
     @Test
     void aConnectionIsBorrowedAtItsFirstUseAsThePoolMadeIt() throws SQLException {
         route(OLD, 1, 1);
@@ -198,6 +247,7 @@ class SwitchbackDataSourceTest {
                 assertThat(connection.getAutoCommit()).isFalse();
                 assertThat(one(connection, "SHOW app.tenant")).isEqualTo("acme");
                 assertThat(statement.getConnection()).isSameAs(connection);
+                assertThat(statement.executeQuery().getStatement()).isSameAs(statement);
                 assertThat(connection.unwrap(Connection.class)).isSameAs(connection);
                 assertThat(connection.unwrap(PGConnection.class).getBackendPID())
                         .isPositive();
