@@ -6,6 +6,7 @@ import dev.switchback.pgwire.Frontend;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that a server has yet to answer, which tells whose each reply is: the client's, or the port's own. */
@@ -127,8 +128,12 @@ final class Dues {
         };
     }
 
-    /** Gives up all that the error makes the server skip, last first. Says whether the error is the client's to hear of. */
-    boolean failed(Diagnostic error) {
+    /**
+     * Gives up all that the error makes the server skip, last first. Says whether the error is the client's to hear of.
+     *
+     * @param stranded takes whoever waited on a query that is skipped, and so brings no ReadyForQuery
+     */
+    boolean failed(Diagnostic error, Consumer<Runnable> stranded) {
         Due failed = dues.getFirst();
         Answer answer = failed.answer;
         if (failed.endsWithReady()) {
@@ -140,6 +145,11 @@ final class Dues {
             }
             skipping = dues.isEmpty();
             skipped.reversed().forEach(due -> run(due.otherwise));
+            for (Due due : skipped) {
+                if (due.endsWithReady() && due.ifAnswered != null) {
+                    stranded.accept(due.ifAnswered);
+                }
+            }
         }
         if (answer != null) {
             answer.fail(error);

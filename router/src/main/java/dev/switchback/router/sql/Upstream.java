@@ -389,7 +389,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
             cut(new Loss(error, dues.isAtClients()));
             return;
         }
-        if (dues.failed(error)) {
+        if (dues.failed(error, this::sync)) {
             listener.failed(error);
         }
     }

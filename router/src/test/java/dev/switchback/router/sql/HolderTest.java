@@ -129,6 +129,18 @@ class HolderTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 2", "SELECT 2; COMMIT"})
+    void aQueryThatTheServerSkipsAfterAFailedStatementOfOursIsAnswered(String sql) {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; SELECT 1");
+            router.outwaitOrphansSql = "SELECT 1 / 0";
+
+            assertThat(client.ask(sql)).isEqualTo("E:22012 Z:E");
+            assertThat(client.ask("ROLLBACK")).isEqualTo("C:ROLLBACK Z:I");
+        }
+    }
+
     @Test
     void aServerThatIsLostWhileItLandsLeavesTheOutcomeUnknown() throws Exception {
         try (RawClient client = client().send(query(WRITE))) {
