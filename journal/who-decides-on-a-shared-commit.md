@@ -14,3 +14,7 @@ The store asks before the writes, so that no trigger runs in vain, and after the
 
 The refusal is `55P03`, which an agent of 0.5 already answers by sending each write alone. The old store learns that a transaction is shared
 from a step numbered -3, which the functions of 0.5 pass over. So no format changes.
+
+At first every trigger counted. That took group commit from a hot record whose trigger only works on its row: with a commit of 10 ms, it could take
+under 100 writes a second, and `stress-hot-record-never-recovers` sends 150. So a PL/pgSQL trigger passes if each of its words is known to be blind
+to the transaction. `now()` is not.

@@ -29,7 +29,7 @@ it is shared, and the old store asks the same of its own tables. The agent then 
 
 ## Cost
 
-Tables with triggers lose group commit: each write has its own, three at a time on a shard. Not measured. Under concurrent writes the server logs
+Tables with a trigger that uses more than its own row lose group commit: each write has its own, three at a time on a shard. Not measured. Under concurrent writes the server logs
 a few refusals a minute. A group on tables that are not plain reads the catalog twice.
 
 ## Left as it was

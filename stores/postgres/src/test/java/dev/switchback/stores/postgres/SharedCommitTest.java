@@ -49,6 +49,33 @@ class SharedCommitTest {
     }
 
     @Test
+    void aTriggerThatSeesOnlyItsRowCannotTell() throws SQLException {
+        String function =
+                "CREATE OR REPLACE FUNCTION mend() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;";
+        try (Rig rig = adopted(
+                NOTE
+                        + function.formatted(
+                                "IF NEW.seat::text = 'none' THEN RAISE 'no seat'; END IF; NEW.seat := abs(NEW.seat)")
+                        + "CREATE TRIGGER mend BEFORE UPDATE ON guests FOR EACH ROW WHEN (NEW.seat IS DISTINCT FROM OLD.seat) EXECUTE FUNCTION mend()")) {
+            assertShareATransaction(rig);
+
+            int seat = 10;
+            for (String body : List.of(
+                    "PERFORM OLD.xmin",
+                    "PERFORM '--', txid_current()",
+                    "PERFORM FROM transactions",
+                    "PERFORM noted()",
+                    "NOTIFY seats")) {
+                rig.database.alter(function.formatted(body));
+                rig.group(seat(rig, "1", seat++), seat(rig, "2", seat++)).forEach(Rig::served);
+                assertThat(rig.database.texts("SELECT DISTINCT xmin::text FROM guests"))
+                        .as(body)
+                        .hasSize(2);
+            }
+        }
+    }
+
+    @Test
     void thatGoesForATriggerThatOnlyActionsReach() throws SQLException {
         try (Rig rig = adopted(NOTE + BILLS)) {
             assertShareATransaction(rig);

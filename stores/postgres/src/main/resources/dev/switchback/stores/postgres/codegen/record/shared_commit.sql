@@ -2,6 +2,22 @@
 -- them all, and each other's local settings and temporary rows. Their equal notifications would fold into one.
 
 -- name: functions
+-- Whether this PL/pgSQL surely knows nothing of its transaction. It may use its row's fields, constants, and built-in functions that keep no state.
+-- Any other word counts against it, as does any quoting but the simplest.
+CREATE FUNCTION ${code}.sees_only_its_row(_source text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN _source !~* '["$\\]|/\*|\m(now|[xc]min|[xc]max|ctid)\M' AND NOT EXISTS (
+    SELECT FROM regexp_matches(
+      regexp_replace(lower(_source), $$--[^\n\r]*|'[^']*'|\m(new|old)\.\w+|\mdistinct\s+from\M$$, ' ', 'g'), '(::)?([[:alpha:]_]\w*)(\s*\()?', 'g') m(parts),
+      LATERAL (SELECT parts[1] IS NOT NULL, parts[2]::name, parts[3] IS NOT NULL) w(is_type, word, is_call)
+    WHERE (CASE WHEN word = ANY ('{begin,end,if,then,elsif,else,case,when,return,perform,raise,exception,new,old,tg_op,"null",true,false}')
+                  OR word = ANY ('{is,not,and,or,in,like,between,coalesce,nullif,greatest,least}') THEN true
+                WHEN is_type THEN (SELECT bool_and(typnamespace = 'pg_catalog'::regnamespace) FROM pg_type WHERE typname = word)
+                WHEN is_call THEN (SELECT bool_and(pronamespace = 'pg_catalog'::regnamespace
+                                                   AND (provolatile = 'i' OR word IN ('clock_timestamp', 'gen_random_uuid', 'random', 'pg_sleep')))
+                                   FROM pg_proc WHERE proname = word) END) IS NOT TRUE);
+END $switchback$;
+
 -- Whether a write can run such code, in the dataset's tables, their partitions, or those that their keys' actions write.
 -- 28 is INSERT, UPDATE or DELETE. Another dataset's triggers count, since they write further tables.
 CREATE FUNCTION ${code}.runs_users_code() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -19,8 +35,12 @@ DECLARE
     SELECT id FROM reached);
   _types oid[] := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
-                   AND (SELECT pronamespace FROM pg_proc p WHERE p.oid = tgfoid) <> to_regnamespace(${codeName}))
+  RETURN EXISTS (SELECT FROM pg_trigger g WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
+                   AND (SELECT CASE WHEN pronamespace = to_regnamespace(${codeName}) THEN false
+                                    WHEN lanname <> 'plpgsql' THEN true
+                                    ELSE NOT ${code}.sees_only_its_row(concat(
+                                      prosrc, chr(10), substring(pg_get_triggerdef(g.oid) FROM ' WHEN (.*) EXECUTE FUNCTION '))) END
+                        FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = tgfoid))
       OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY (_tables))
       OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = ANY (_tables) AND adbin::text ~ format(
                    ':funcid (%s|%s) ', 'txid_current()'::regprocedure::oid, 'pg_current_xact_id()'::regprocedure::oid))
