@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** The ways in which a client can begin and end a transaction. No two write the same row. */
 final class TransactionForms {
     static final String INNER_COMMIT = "CALL with a commit";
+    static final String BLOCKLESS_DDL = "DDL that takes no block";
     static final String CHAIN = "COMMIT AND CHAIN";
 
     private static final String COPY = "COPY notes (id) FROM STDIN";
@@ -124,10 +125,11 @@ final class TransactionForms {
         simple(
                 "statements that take no block",
                 "VACUUM notes",
-                "CREATE INDEX CONCURRENTLY i" + nextId() + " ON own (id)",
+                "CLUSTER",
                 "DISCARD ALL",
                 "",
                 insert());
+        simple(BLOCKLESS_DDL, "CREATE INDEX CONCURRENTLY i" + nextId() + " ON own (id)");
         simple("SET", "SET timezone = 'Asia/Tokyo'", "SHOW timezone");
         simple(INNER_COMMIT, "CALL in_steps(%d, %d)".formatted(nextId(), nextId()));
         simple("a write with NOTIFY", all(insert(), "NOTIFY x"));

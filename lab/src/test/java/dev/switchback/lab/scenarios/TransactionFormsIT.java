@@ -50,12 +50,13 @@ class TransactionFormsIT extends PortScenario {
 
     private void playAll(String mode, Side... written) throws IOException, SQLException {
         List<Form> forms = TransactionForms.after(lastId += 100);
-        assertThat(forms).hasSize(38);
+        assertThat(forms).hasSize(39);
         try (SqlSession expected = new SqlSession(plain, 0)) {
             for (Form form : forms) {
                 String what = form.name() + ", " + mode;
                 List<String> replies = play(form, port());
                 boolean refused = form.name().equals(TransactionForms.CHAIN)
+                        || (form.name().equals(TransactionForms.BLOCKLESS_DDL) && authority() == Side.NEW)
                         || (form.name().equals(TransactionForms.INNER_COMMIT) && authority() == Side.NEW);
                 List<List<String>> stored = new ArrayList<>();
                 for (Side side : written) {

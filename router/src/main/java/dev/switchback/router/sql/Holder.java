@@ -4,6 +4,8 @@ import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Transaction.Stage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -18,6 +20,10 @@ final class Holder {
     private static final String CURRENT_USER = "SELECT current_user::pg_catalog.text";
     private static final String ROLE = "SELECT pg_catalog.current_setting('role')";
     private static final String SET_ROLE = "SELECT pg_catalog.set_config('role', $1, false)";
+    private static final String TRANSACTION_ID = "SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text";
+    private static final String FATE = "SELECT pg_catalog.pg_xact_status($1::pg_catalog.text::pg_catalog.xid8)";
+    private static final int FATE_LOOKS = 40;
+    private static final Duration BETWEEN_FATE_LOOKS = Duration.ofMillis(50);
     private static final Duration HANG_UP_PATIENCE = Duration.ofSeconds(5);
 
     /** Its server would take the holder for dead just when the router turns from a silent agent to another. */
@@ -30,6 +36,8 @@ final class Holder {
 
     /** The session's role, while it has taken that of a transaction which it prepared. */
     private @Nullable String roleToRestore;
+
+    private String preparedId = "";
 
     Holder(Loop loop, Transaction transaction, TransactionEnd ending) {
         this.loop = loop;
@@ -81,6 +89,7 @@ final class Holder {
     /** Only the role that prepared a transaction may finish it, and {@code SET LOCAL ROLE} ends with the PREPARE. */
     private void prepare(Entry.Sealed sealed, String name) {
         Answer preparer = server.run(CURRENT_USER);
+        Answer id = server.run(TRANSACTION_ID);
         Answer prepared = server.run("PREPARE TRANSACTION '" + name + "'");
         Answer user = server.run(CURRENT_USER);
         Answer role = server.run(ROLE);
@@ -88,9 +97,11 @@ final class Holder {
             if (!prepared.succeeded()) {
                 ending.refuse(Optional.ofNullable(prepared.failure())
                         .or(() -> Optional.ofNullable(preparer.failure()))
+                        .or(() -> Optional.ofNullable(id.failure()))
                         .orElse(PortErrors.STORE_LOST));
                 return;
             }
+            preparedId = id.text();
             if (!preparer.text().equals(user.text())) {
                 roleToRestore = role.text();
                 server.run(SET_ROLE, preparer.text());
@@ -103,16 +114,21 @@ final class Holder {
     private void land(Entry.Sealed sealed) {
         transaction.stage = Stage.LANDING;
         CompletableFuture<Optional<SqlRefusal>> landing = sealed.land();
-        Future<?> keepAlive = loop.after(KEEP_ALIVE_AFTER, () -> {
-            if (!landing.isDone() && !transaction.isGivenUp() && server.isConnected()) {
-                server.keepAlive();
-            }
-        });
-        var _ = landing.whenComplete((_, _) -> keepAlive.cancel(false));
+        keepAliveDuring(landing);
         loop.await(
                 landing,
-                verdict -> finish(sealed, verdict),
-                _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict), this::letGo));
+                verdict -> finish(sealed, verdict, false),
+                _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict, true), this::letGo));
+    }
+
+    private void keepAliveDuring(CompletableFuture<?> landing) {
+        Future<?> next = loop.after(KEEP_ALIVE_AFTER, () -> {
+            if (!landing.isDone() && !transaction.isGivenUp() && server.isConnected()) {
+                server.keepAlive();
+                keepAliveDuring(landing);
+            }
+        });
+        var _ = landing.whenComplete((_, _) -> next.cancel(false));
     }
 
     /** The session's end makes the transaction an orphan. That comes first, so that the client's next read waits for the resolver. */
@@ -122,13 +138,18 @@ final class Holder {
         }
     }
 
-    private void finish(Entry.Sealed sealed, Optional<SqlRefusal> refusal) {
+    /**
+     * The old store forgets a yes once the new one has the transaction. So a no that follows silence proves nothing
+     * unless the transaction was still in hand, or the new store says that it was rolled back.
+     */
+    private void finish(Entry.Sealed sealed, Optional<SqlRefusal> refusal, boolean followsSilence) {
         if (transaction.isGivenUp()) {
             return;
         }
         String name = sealed.prepareAs();
         String verb = refusal.isEmpty() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK;
         Answer finished;
+        List<Answer> proofs = new ArrayList<>(2);
         if (name != null) {
             transaction.leftItsSettings = refusal.isPresent();
             finished = server.run(verb + " PREPARED '" + name + "'");
@@ -136,23 +157,52 @@ final class Holder {
             finished = ending.withNotices(server.run(verb));
         } else {
             // It has a Sync of its own, so that the rollback runs even if it fails.
-            server.run(sealed.unsealSql());
+            Answer unsealed = server.run(sealed.unsealSql());
+            if (followsSilence) {
+                proofs.add(unsealed);
+            }
             server.whenQuiet(() -> {});
             finished = server.run(verb);
         }
+        proofs.add(finished);
+        Runnable tell = () -> refusal.ifPresentOrElse(this::refused, () -> committed(sealed));
         server.whenQuiet(() -> restoreRole(() -> {
-            // The resolver may have been first with a prepared one, and goes by the same "no".
-            boolean isDone = finished.succeeded() || (refusal.isPresent() && name != null);
             Diagnostic failure = finished.failure();
-            if (!isDone || server.status() != Backend.IDLE) {
-                ending.closeUnknown(failure == null ? "the new store did not finish it" : failure.message());
-            } else if (refusal.isPresent()) {
-                ending.report(PortErrors.of(refusal.get()));
-                ending.ended(null);
+            // The COMMIT of a transaction that has failed succeeds as a ROLLBACK.
+            boolean isDone = proofs.stream().allMatch(Answer::succeeded)
+                    && String.valueOf(finished.tag()).startsWith(verb);
+            boolean isIdle = server.status() == Backend.IDLE;
+            if (isIdle && isDone) {
+                tell.run();
+            } else if (isIdle && name != null) {
+                confirmFate(refusal.isEmpty() ? "committed" : "aborted", FATE_LOOKS, tell);
             } else {
-                committed(sealed);
+                ending.closeUnknown(failure == null ? "the new store did not finish it" : failure.message());
             }
         }));
+    }
+
+    /** The resolver was first, and may still be at it. The session is the one that prepared, so the id means the same. */
+    private void confirmFate(String decided, int looksLeft, Runnable then) {
+        Answer fate = server.run(FATE, preparedId);
+        server.whenQuiet(() -> {
+            if (fate.text().equals(decided)) {
+                then.run();
+            } else if (fate.text().equals("in progress") && looksLeft > 0) {
+                var _ = loop.after(BETWEEN_FATE_LOOKS, () -> {
+                    if (!transaction.isGivenUp() && server.isConnected()) {
+                        confirmFate(decided, looksLeft - 1, then);
+                    }
+                });
+            } else {
+                ending.closeUnknown("an agent has finished it meanwhile");
+            }
+        });
+    }
+
+    private void refused(SqlRefusal refusal) {
+        ending.report(PortErrors.of(refusal));
+        ending.ended(null);
     }
 
     private void restoreRole(Runnable then) {

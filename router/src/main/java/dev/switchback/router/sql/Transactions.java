@@ -45,6 +45,7 @@ final class Transactions {
     private Block blockAtStart = Block.NONE;
     private @Nullable Transaction open;
     private boolean nextIsBare;
+    private boolean bareMayChangeTheStore;
     private boolean nextIsWatched;
     private boolean runsAgain;
 
@@ -95,6 +96,8 @@ final class Transactions {
     /** The transaction in which the next message is served. If the gate has gone, the server skips all that follows. */
     Transaction openFor(Kind kind, boolean isWholeRequest, Upstream server, Entry entry) {
         boolean takesNoBlock = kind == Kind.BARE || (kind == Kind.SETUP && isWholeRequest);
+        // A cutover may have come since its first try.
+        nextIsBare &= !(bareMayChangeTheStore && entry.mode() == Entry.Mode.NEW);
         boolean bare = !block.isOpen() && (nextIsBare || takesNoBlock);
         if (open == null) {
             open = new Transaction(loop, server, entry, Stage.BARE);
@@ -162,6 +165,11 @@ final class Transactions {
                 error.is(SqlState.ACTIVE_SQL_TRANSACTION) || error.is(SqlState.INVALID_TRANSACTION_TERMINATION);
         if (!needsNoBlock || block.isOpen() || nextIsBare || replies.holdsResult() || !canStartOver()) {
             return false;
+        }
+        bareMayChangeTheStore = Blockless.mayChangeTheStore(error);
+        if (bareMayChangeTheStore && open != null && open.mode() == Entry.Mode.NEW) {
+            host.report(Blockless.REFUSAL);
+            return true;
         }
         nextIsBare = true;
         startOver();

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After cutover, the new store commits only what the old one has taken. */
@@ -76,6 +77,37 @@ class HolderTest extends PortFixture {
             assertThat(client.read()).isEqualTo(hadLanded ? "C:INSERT 0 1 Z:I" : "E:23503 Z:I");
         }
         assertThat(store.ids()).hasSize(hadLanded ? 1 : 0);
+    }
+
+    /** The old store forgets a yes once the new one has committed, and then answers no. */
+    @ParameterizedTest
+    @CsvSource({
+        "COMMIT, false, E:08007 closed",
+        "COMMIT, true, C:INSERT 0 1 Z:I",
+        "ROLLBACK, false, E:23503 Z:I",
+        "ROLLBACK, true, E:08007 closed"
+    })
+    void aDecisionIsToldOnlyIfTheResolverHasDoneTheSame(String resolved, boolean isYes, String told) throws Exception {
+        router.prepares = true;
+        router.hold("decide");
+        try (RawClient client = client().send(query(WRITE))) {
+            router.awaitHeld("land").completeExceptionally(new TimeoutException());
+            store.execute(resolved + " PREPARED '" + prepared().getFirst() + "'");
+            router.awaitHeld("decide").complete(isYes ? Optional.empty() : NO);
+
+            assertThat(client.read()).isEqualTo(told);
+        }
+    }
+
+    @Test
+    void onlyUpkeepRunsOutsideABlock() {
+        try (RawClient client = client()) {
+            assertThat(client.ask("CREATE INDEX CONCURRENTLY made ON notes (id)")).isEqualTo("E:0A000 Z:I");
+            assertThat(client.ask("DO $$ BEGIN CREATE TABLE made (); COMMIT; END $$")).isEqualTo("E:0A000 Z:I");
+            assertThat(client.ask("VACUUM notes")).isEqualTo("C:VACUUM Z:I");
+            assertThat(client.ask("REINDEX TABLE CONCURRENTLY notes")).endsWith("C:REINDEX Z:I");
+        }
+        assertThat(store.texts("SELECT 1 FROM pg_class WHERE relname = 'made'")).isEmpty();
     }
 
     @Test

@@ -264,6 +264,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass) AND ${code}.has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
+  PERFORM ${code}.require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL);
 END $switchback$;
 
@@ -278,7 +279,7 @@ BEGIN
   IF ${code}.has_written() THEN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
-  PERFORM ${code}.require_current(_gaps);
+  PERFORM ${code}.require_two_copies(), ${code}.require_current(_gaps);
 END $switchback$;
 
 -- Goes ahead of a statement that reads. One snapshot cannot come to show more, and a writer may hold a row that the
@@ -288,6 +289,8 @@ SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_
 DECLARE
   _link integer;
 BEGIN
+  -- Or this transaction's writes of the catalogs would count against the next one, in move_catalogs.sql.
+  PERFORM pg_stat_force_next_flush();
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     RETURN;
   END IF;

@@ -37,6 +37,7 @@ public final class CommitCode {
                 template.render("move/move_decisions#functions"),
                 template.render("move/move_slots#functions"),
                 template.render("move/move_preparing#functions"),
+                template.render("move/move_catalogs#functions"),
                 template.render("move/move_seal#functions"),
                 template.render("move/move_reads#functions"));
     }

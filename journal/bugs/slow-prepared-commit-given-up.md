@@ -1,0 +1,16 @@
+# A prepared commit whose landing took over a second could never commit
+Status: fixed
+
+## Who found it
+An independent tester (a model). A serializable insert of 12,000 rows got `40001` at each try.
+
+## Cause
+The resolver took every prepared transaction of that age for an orphan, though its holder lived. A held one got time by its size.
+
+## Fix
+The prepared name carries the same time, and one rule says for readers and for the resolver when it is an orphan: its holder has gone, or was silent for that long. The port gives a sign of life every 2 s while it waits for the landing. That counts only where the agents' role may see the session's activity.
+
+The cost is that a paused holder keeps its rows for 4 s, as with a held commit, instead of 1 s.
+
+## Test
+`SealTest.aPreparedCommitIsNoOrphanWhileItsHolderWaits`.

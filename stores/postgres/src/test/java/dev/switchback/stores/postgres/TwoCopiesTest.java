@@ -1,0 +1,58 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import dev.switchback.protocol.Json;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After cutover, the port commits nothing that only the new store would have. */
+class TwoCopiesTest {
+    private static final String SALES = """
+            CREATE TABLE sales (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+            CREATE TABLE early PARTITION OF sales FOR VALUES FROM (0) TO (10);
+            CREATE TABLE late PARTITION OF sales FOR VALUES FROM (10) TO (20);
+            INSERT INTO sales VALUES (1, 1), (11, 1);
+            CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+            GRANT SELECT ON sales TO clerk""";
+
+    private static final List<String> WITH_ONE_COPY = List.of(
+            "ALTER TABLE late DISABLE TRIGGER USER; UPDATE late SET amount = 2; ALTER TABLE late ENABLE TRIGGER USER",
+            "DROP TABLE late; CREATE TABLE late PARTITION OF sales FOR VALUES FROM (10) TO (20)",
+            "ALTER TABLE sales DETACH PARTITION late; ALTER TABLE sales ATTACH PARTITION late FOR VALUES FROM (10) TO (20)",
+            "DROP TABLE late",
+            "REVOKE SELECT ON sales FROM clerk",
+            "COMMENT ON TABLE sales IS 'sold'",
+            "CREATE SCHEMA more; UPDATE sales SET amount = 2",
+            "SAVEPOINT a; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk; RELEASE a",
+            "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET work_mem = 5000', current_database()); END $$");
+
+    private static final List<String> HARMLESS = List.of(
+            "CREATE TEMP TABLE staged (id serial PRIMARY KEY, note text) ON COMMIT DROP",
+            "SAVEPOINT a; CREATE SCHEMA undone; ALTER TABLE late DISABLE TRIGGER USER; ROLLBACK TO a",
+            "LOCK sales; ANALYZE sales",
+            "CREATE TABLE IF NOT EXISTS sales ()");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCommitIsJudgedByWhatItTouched(boolean isGroup) throws SQLException {
+        try (MoveRig rig =
+                isGroup ? MoveRig.ofGroup(SALES) : new MoveRig(SALES, Json.MAPPER.readTree("{\"sales\": [\"id\"]}"))) {
+            rig.start().fill().cutOver();
+            for (String part : HARMLESS) {
+                commit(rig, part + "; UPDATE sales SET amount = amount + 1");
+            }
+            assertSoftly(softly -> WITH_ONE_COPY.forEach(change -> softly.assertThatCode(() -> commit(rig, change))
+                    .as(change)
+                    .hasMessageContaining("a rollback would lose that")));
+        }
+    }
+
+    private static void commit(MoveRig rig, String sql) throws SQLException {
+        try (HeldSession session = rig.begin(rig.next.getFirst().connectOwner(), sql)) {
+            session.commit();
+        }
+    }
+}
