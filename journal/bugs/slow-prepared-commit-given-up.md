@@ -10,6 +10,8 @@ The resolver took every prepared transaction of that age for an orphan, though i
 ## Fix
 The prepared name carries the same time, and one rule says for readers and for the resolver when it is an orphan: its holder has gone, or was silent for that long. The port gives a sign of life every 2 s while it waits for the landing. That counts only where the agents' role may see the session's activity.
 
+That was not enough on a busy machine, where the landing outlasted the router's 8 s for a write, and the router's own question made it a no. A router now waits up to a minute for a landing of over 8 KiB, while it hears from the agent. That part has no test in the project.
+
 The cost is that a paused holder keeps its rows for 4 s, as with a held commit, instead of 1 s.
 
 ## Test

@@ -27,11 +27,14 @@ import tools.jackson.core.JacksonException;
  * an attack and close the connection, which would leave every write on it with an unknown outcome.
  */
 final class AgentAttempt implements Channel.Receiver {
+    private static final Duration LARGE_LANDING_LIMIT = Duration.ofMinutes(1);
+
     private final Promise<Outcome> outcome = Promise.promise();
     private final AgentLink link;
     private final boolean write;
     private final boolean search;
     private final boolean landing;
+    private final boolean largeLanding;
     private final Duration timeout;
     private final boolean impatient;
     private final Budget.Share share;
@@ -50,6 +53,7 @@ final class AgentAttempt implements Channel.Receiver {
         this.link = link;
         this.write = safety.writes();
         this.landing = safety == Safety.LANDING;
+        this.largeLanding = safety == Safety.LARGE_LANDING;
         this.search = safety == Safety.SEARCH;
         this.timeout = timeout;
         this.impatient = impatient;
@@ -115,10 +119,9 @@ final class AgentAttempt implements Channel.Receiver {
 
     private void expireAfter(Duration left) {
         timer = link.all().vertx().setTimer(left.toMillis(), _ -> {
-            if (search
-                    && System.nanoTime() - sentNanos
-                            < SearchRequest.ALL_RUNS_LIMIT.plus(timeout).toNanos()) {
-                awaitSlowSearch();
+            Duration limit = search ? SearchRequest.ALL_RUNS_LIMIT.plus(timeout) : LARGE_LANDING_LIMIT;
+            if ((search || largeLanding) && System.nanoTime() - sentNanos < limit.toNanos()) {
+                awaitSlowStore();
             } else {
                 expire();
             }
@@ -127,16 +130,16 @@ final class AgentAttempt implements Channel.Receiver {
 
     /**
      * The store may be working on it, and the agent gives up by itself on one that hangs. One late probe is a reason to try
-     * another agent, but not to fail the search.
+     * another agent, but not to fail the call.
      */
-    private void awaitSlowSearch() {
+    private void awaitSlowStore() {
         boolean heardMeanwhile = link.timesHeardOverHttp() != heardBeforeWait;
         heardBeforeWait = link.timesHeardOverHttp();
         link.probe().onSuccess(answered -> {
             if (finished) {
                 return;
             }
-            if ((answered && !link.isSilentOverHttp()) || (heardMeanwhile && !impatient)) {
+            if ((answered && !link.isSilentOverHttp()) || (heardMeanwhile && (write || !impatient))) {
                 expireAfter(timeout);
             } else {
                 expire();

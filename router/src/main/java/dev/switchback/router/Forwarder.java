@@ -53,10 +53,12 @@ final class Forwarder {
         /** Never sent again. */
         WRITE,
         /** As a write, but any agent can tell what became of it. So it waits for a silent one only while its server would. */
-        LANDING;
+        LANDING,
+        /** As a write, but the old store may need far longer, so it waits while the agent is heard from. */
+        LARGE_LANDING;
 
         boolean writes() {
-            return this == WRITE || this == LANDING;
+            return this == WRITE || this == LANDING || this == LARGE_LANDING;
         }
     }
 

@@ -51,7 +51,8 @@ final class PortCluster implements PortFleet {
     public CompletableFuture<DataReply> ask(PortRequest request) {
         Safety safety = switch (request.question()) {
             // A server holds a large transaction for longer.
-            case PortRequest.Land(var sealed) -> sealed.chars() > Channel.REQUEST_BYTES ? Safety.WRITE : Safety.LANDING;
+            case PortRequest.Land(var sealed) ->
+                sealed.chars() > Channel.REQUEST_BYTES ? Safety.LARGE_LANDING : Safety.LANDING;
             case PortRequest.Decide _ -> Safety.SETTLE;
             case PortRequest.Routes _, PortRequest.Pass _, PortRequest.Vouch _, PortRequest.Outlast _ -> Safety.READ;
         };

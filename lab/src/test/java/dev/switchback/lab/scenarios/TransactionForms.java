@@ -122,13 +122,7 @@ final class TransactionForms {
         add("COPY that fails", new Step(query(COPY), 'G', 1), ready(copy("x")));
         simple("COPY TO", "COPY (SELECT 1) TO STDOUT");
         simple("CALL and DO", "CALL at_once(" + nextId() + ")", "DO $$ BEGIN " + insert() + "; END $$");
-        simple(
-                "statements that take no block",
-                "VACUUM notes",
-                "CLUSTER",
-                "DISCARD ALL",
-                "",
-                insert());
+        simple("statements that take no block", "VACUUM notes", "CLUSTER", "DISCARD ALL", "", insert());
         simple(BLOCKLESS_DDL, "CREATE INDEX CONCURRENTLY i" + nextId() + " ON own (id)");
         simple("SET", "SET timezone = 'Asia/Tokyo'", "SHOW timezone");
         simple(INNER_COMMIT, "CALL in_steps(%d, %d)".formatted(nextId(), nextId()));

@@ -102,8 +102,10 @@ class HolderTest extends PortFixture {
     @Test
     void onlyUpkeepRunsOutsideABlock() {
         try (RawClient client = client()) {
-            assertThat(client.ask("CREATE INDEX CONCURRENTLY made ON notes (id)")).isEqualTo("E:0A000 Z:I");
-            assertThat(client.ask("DO $$ BEGIN CREATE TABLE made (); COMMIT; END $$")).isEqualTo("E:0A000 Z:I");
+            assertThat(client.ask("CREATE INDEX CONCURRENTLY made ON notes (id)"))
+                    .isEqualTo("E:0A000 Z:I");
+            assertThat(client.ask("DO $$ BEGIN CREATE TABLE made (); COMMIT; END $$"))
+                    .isEqualTo("E:0A000 Z:I");
             assertThat(client.ask("VACUUM notes")).isEqualTo("C:VACUUM Z:I");
             assertThat(client.ask("REINDEX TABLE CONCURRENTLY notes")).endsWith("C:REINDEX Z:I");
         }
