@@ -268,25 +268,16 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     /** From any thread. */
     void cut() {
-        loop.soon(() -> close(aboutTransaction(PortErrors.STOPPING)));
+        loop.soon(() -> close(PortErrors.STOPPING));
     }
 
     private void fail(Throwable failure) {
         if (failure instanceof WireException known) {
-            close(aboutTransaction(known.diagnostic()));
+            close(known.diagnostic());
             return;
         }
         LOG.error("a SQL session of {} failed", credentials, failure);
-        close(aboutTransaction(
-                PortErrors.of(SqlState.INTERNAL_ERROR, "the session failed; the router's log says why")));
-    }
-
-    /** Any other error would say that the transaction had no effect. */
-    private Diagnostic aboutTransaction(Diagnostic why) {
-        Transaction transaction = conversation.transactions().current();
-        return transaction == null || !transaction.hasRun || transaction.stage == Transaction.Stage.OPEN
-                ? why
-                : PortErrors.unknownOutcome(why.message());
+        close(PortErrors.of(SqlState.INTERNAL_ERROR, "the session failed; the router's log says why"));
     }
 
     @Override

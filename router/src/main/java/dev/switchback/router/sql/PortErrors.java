@@ -3,7 +3,6 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.WireException;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /** What the port itself tells a client. Where it stands in for a server, it uses the server's words. */
@@ -40,22 +39,7 @@ final class PortErrors {
                     + " read by key outside a block, or try again once that store is back or detached");
     static final Diagnostic STOPPING = of(SqlState.ADMIN_SHUTDOWN, "this router is stopping; connect to another");
 
-    private static final Set<String> NO_EFFECT = Set.of(
-            SqlState.SERIALIZATION_FAILURE,
-            SqlState.CANNOT_CONNECT_NOW,
-            NOT_AUTHORITY,
-            SqlState.CONNECTION_FAILURE,
-            SqlState.ADMIN_SHUTDOWN,
-            SqlState.TOO_MANY_CONNECTIONS,
-            SqlState.OUT_OF_MEMORY,
-            SqlState.PROGRAM_LIMIT_EXCEEDED);
-
     private PortErrors() {}
-
-    /** By the manual's table of errors, on which clients base their retries. */
-    static boolean promisesNoEffect(Diagnostic error) {
-        return NO_EFFECT.contains(error.code());
-    }
 
     static Diagnostic of(String sqlState, String message) {
         return Diagnostic.error(sqlState, "switchback: " + message);

@@ -86,9 +86,9 @@ final class Transaction {
         };
     }
 
-    /** An error that promises no effect is told only while nothing can have been committed. */
+    /** Once anything may have been committed, any other error would wrongly say that it had no effect. */
     Diagnostic inViewOfCommits(Diagnostic error) {
-        return mayHaveCommitted() && PortErrors.promisesNoEffect(error)
+        return mayHaveCommitted() && !error.is(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
                 ? PortErrors.unknownOutcome(error.message())
                 : error;
     }
