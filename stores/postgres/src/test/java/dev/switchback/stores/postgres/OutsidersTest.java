@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A table that a moving group stands for, and does not carry, must not take rows that are then left behind. */
@@ -38,6 +39,27 @@ class OutsidersTest {
     }
 
     @Test
+    void aCascadeIntoANewTableIsRefusedOnlyIfItFindsARow() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + "INSERT INTO account VALUES (1), (2), (3)").start().fill();
+                PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET);
+                PortSession application = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+            commit(migration, """
+                    CREATE TABLE note (account int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (account);
+                    CREATE TABLE any_note PARTITION OF note DEFAULT; INSERT INTO note VALUES (3)""");
+            commit(application, "DELETE FROM account WHERE id = 1");
+
+            for (String write : List.of(
+                    "INSERT INTO note VALUES (2)", "UPDATE note SET account = 2", "DELETE FROM account WHERE id = 3")) {
+                assertThatThrownBy(() -> commit(application, write)).hasMessageContaining("amend");
+                application.run("ROLLBACK");
+            }
+
+            commit(application, "DELETE FROM account WHERE id = 2");
+            assertThat(rig.old.texts("TABLE account")).containsExactly("3");
+        }
+    }
+
+    @Test
     void anExtensionsRowsMustBeInBothStoresAndStaySo() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
             Database next = Database.newStore();
@@ -51,6 +73,9 @@ class OutsidersTest {
             try (PortSession application = new PortSession(rig.old, "main")) {
                 assertThatThrownBy(() -> commit(application, "DELETE FROM rate"))
                         .hasMessageContaining("extension");
+            }
+            try (PortSession application = new PortSession(rig.old, "main")) {
+                assertThatThrownBy(() -> commit(application, "TRUNCATE rate")).hasMessageContaining("extension");
             }
             rig.old.alter("INSERT INTO rate VALUES (2)");
             rig.verify()
