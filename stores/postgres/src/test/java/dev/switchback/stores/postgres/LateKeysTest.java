@@ -3,9 +3,15 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +128,36 @@ class LateKeysTest {
 
             assertBothHave(rig, KEYS);
         }
+    }
+
+    @Test
+    void aMergesRestartedNewStoreGoesWithoutThemUntilEveryLinkIsReconciled() throws SQLException {
+        String schema = "CREATE TABLE people (id integer PRIMARY KEY, boss integer CONSTRAINT led REFERENCES people)";
+        try (MoveRig rig = new MoveRig(
+                List.of(schema, schema),
+                Json.MAPPER.readTree("{\"people\": [\"id\"]}"),
+                new Placement("id", Placement.Rule.MODULO, List.of()))) {
+            rig.start().fill().stopAgent();
+            Database next = rig.next.getFirst();
+            next.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
+
+            assertThatThrownBy(() -> readmitToNewStore(rig, 0)).hasMessageContaining("has been reconciled");
+            assertThat(next.texts(KEYS)).isEmpty();
+
+            assertThat(readmitToNewStore(rig, 1).fences()).allMatch(Standing.Fence::authority);
+            assertThat(readmitToNewStore(rig, 0).fences()).allMatch(Standing.Fence::authority);
+            assertThat(next.texts(KEYS)).containsExactly("led");
+        }
+    }
+
+    private static Standing readmitToNewStore(MoveRig rig, int link) {
+        Standing ofOld = rig.side(link, true).fences().read().orElseThrow();
+        Epoch epoch = ofOld.highestEpoch().next();
+        Fences fences = rig.side(link, false).fences();
+        fences.beginReadmit(epoch, "again", Rig.PATIENT);
+        fences.endReadmit(epoch, ofOld);
+        fences.giveKeys(Rig.PATIENT);
+        return fences.open(Collections.nCopies(ofOld.fences().size(), epoch), Fences.Occasion.READMIT, Rig.PATIENT);
     }
 
     private static boolean hasNoKeys(Database store) {

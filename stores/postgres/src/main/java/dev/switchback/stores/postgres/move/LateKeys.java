@@ -34,8 +34,9 @@ record LateKeys(DatasetShard next) {
         swapping.texts(template().render(FILE + "announce_order"), orderIn(old));
     }
 
+    /** Not while a link is catching up, whose landings would have to drop them again. */
     void give(LockAttempt attempt) {
-        if (holds("EXISTS (TABLE ${code}.lacking_keys)")) {
+        if (holds("EXISTS (TABLE ${code}.lacking_keys) AND NOT EXISTS (SELECT FROM ${move}.links WHERE doubt)")) {
             change(LockMode.WRITERS, attempt, template().fill("SELECT ${code}.give_keys();"));
         }
     }

@@ -185,6 +185,11 @@ BEGIN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
   _fit := _fit AND (${isOld} OR ${code}.holds_every_record(_link));
+  -- An open slice needs the keys, which would refuse the records that another link is still sending, in any order.
+  IF _fit AND NOT ${isOld} AND _occasion <> 'HANDOFF' AND EXISTS (TABLE ${code}.late_keys)
+     AND EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> _link) THEN
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its foreign keys wait until every shard that it is linked with has been reconciled';
+  END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;
