@@ -40,7 +40,9 @@ class OutsidersTest {
 
     @Test
     void aCascadeIntoANewTableIsRefusedOnlyIfItFindsARow() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + "INSERT INTO account VALUES (1), (2), (3)").start().fill();
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + "INSERT INTO account VALUES (1), (2), (3)")
+                        .start()
+                        .fill();
                 PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET);
                 PortSession application = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
             commit(migration, """
