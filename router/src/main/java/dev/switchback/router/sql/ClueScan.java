@@ -17,6 +17,7 @@ final class ClueScan {
     // These match tokens that are joined by spaces.
     private static final String PART = "(?:[\\w$\\P{ASCII}]+|\"[^\" ]+\")";
     private static final Pattern NAME = Pattern.compile(PART + "(?: \\. " + PART + ")*");
+    private static final Pattern CALL = Pattern.compile("(?:\\w+ \\. )?(\\w+) \\(");
     private static final Pattern SET_OF_TRANSACTION =
             Pattern.compile("(?:local|transaction|constraints)(?:$| (?!\\.))");
     private static final Pattern SET_BY_NAME =
@@ -29,6 +30,9 @@ final class ClueScan {
     private static final Pattern COMMAND = Pattern.compile(
             "select|insert|update|delete|merge|with|call|copy|explain|lock|notify|set|reset|prepare|deallocate"
                     + "|create|alter|drop|truncate|grant|revoke|comment|analyze|refresh|reindex");
+    private static final Pattern BRACKETED_QUERY = Pattern.compile("(?:\\( )*(?:select|with)\\b");
+    private static final Pattern NO_TABLES_NAME = Pattern.compile("$|(?:[,.(]|from|using|values|select)(?:$| )");
+    private static final Pattern ESCAPE = Pattern.compile("''|\\\\[nrt'\\\\]");
     private static final Pattern TRUE = Pattern.compile("(?:\\( )*(?:true|'t'|'true')(?: \\)| : : \\w+)*");
     private static final Pattern LOCK_OF_SESSION = Pattern.compile("pg_(?:try_)?advisory_(?:un)?lock\\w*");
 
@@ -74,7 +78,13 @@ final class ClueScan {
     /** What one routine's body and the strings in it have shown. */
     private static final class Routine {
         final boolean wasCalled;
+        /** The functions that spell a statement for their caller to run. */
+        final Set<String> builders;
+
         boolean executes;
+        /** How many of its EXECUTEs run something other than a builder's result. */
+        int ownExecutes;
+
         boolean makesSettings;
         /** One of its strings begins as a statement does. */
         boolean spellsCommand;
@@ -83,12 +93,13 @@ final class ClueScan {
         /** One of them is an UPDATE or an ALTER that such a SET may go on with. */
         boolean awaitsSet;
 
-        Routine(boolean wasCalled) {
+        Routine(boolean wasCalled, Set<String> builders) {
+            this.builders = builders;
             this.wasCalled = wasCalled;
         }
 
         boolean isOpaque() {
-            return executes && !spellsCommand;
+            return ownExecutes > 0 && !spellsCommand;
         }
     }
 
@@ -111,6 +122,14 @@ final class ClueScan {
     private boolean followsExecute;
     /** In this statement that word is a right, or a part of a trigger. */
     private boolean hasOtherExecute;
+    /** PL/pgSQL would take that word for its own here. Elsewhere it is a name. */
+    private boolean admitsExecute;
+
+    private boolean followsConcatenation;
+    /** The strings so far leave an UPDATE or an ALTER without its SET. */
+    private boolean stringsAwaitSet;
+    /** This text is joined to such strings, and its first token has not passed. */
+    private boolean continuesUpdate;
 
     private int wordStart = -1;
     private int wordEnd;
@@ -124,7 +143,7 @@ final class ClueScan {
     }
 
     static ClueScan ofClient(SessionClues clues, CharSequence sql, boolean standardStrings) {
-        return new ClueScan(clues, sql, standardStrings, 0, new Routine(true));
+        return new ClueScan(clues, sql, standardStrings, 0, new Routine(true, Set.of()));
     }
 
     /**
@@ -132,8 +151,9 @@ final class ClueScan {
      *
      * @param wasCalled the session called it, and so may have handed it any SQL. A trigger counts for every session.
      */
-    static Effect ofRoutine(SessionClues clues, String body, boolean standardStrings, boolean wasCalled) {
-        Routine routine = new Routine(wasCalled);
+    static Effect ofRoutine(
+            SessionClues clues, String body, boolean standardStrings, boolean wasCalled, Set<String> builders) {
+        Routine routine = new Routine(wasCalled, builders);
         boolean changes = new ClueScan(clues, body, standardStrings, 1, routine).all();
         if (routine.executes) {
             clues.noteDynamicSql();
@@ -146,6 +166,13 @@ final class ClueScan {
             return Effect.MAKES_SETTINGS;
         }
         return changes || routine.isOpaque() || (wasCalled && routine.executes) ? Effect.MAY_CHANGE_IT : Effect.NONE;
+    }
+
+    /** Whether a function's own strings show what kind of statement it returns. It also takes their clues. */
+    static boolean isBuilder(SessionClues clues, String body) {
+        Routine routine = new Routine(false, Set.of());
+        boolean changes = new ClueScan(clues, body, true, 1, routine).all();
+        return routine.spellsCommand && !changes && !routine.executes && !routine.hasLooseSet;
     }
 
     void see(SqlLexer token, boolean beginsStatement) {
@@ -162,6 +189,9 @@ final class ClueScan {
         }
         wordStart = kind == SqlLexer.Kind.WORD || kind == SqlLexer.Kind.QUOTED_NAME ? token.start() : -1;
         wordEnd = token.end();
+        admitsExecute = depth == 1 && (token.is("query") || token.is("in") || token.is("for"));
+        followsConcatenation = depth > 0 && sql.charAt(token.end() - 1) == '|';
+        continuesUpdate = false;
         followsExecute =
                 depth > 0 && (token.is("execute") || (followsExecute && (token.is("format") || token.is('('))));
     }
@@ -169,11 +199,30 @@ final class ClueScan {
     private void seeWord(SqlLexer token) {
         changes |= names(token, "pg_temp")
                 || (awaitsSet && names(token, "pg_settings"))
-                || (namesNewObject && (token.is("temp") || token.is("temporary")))
+                || (namesNewObject && (token.is("temp") || token.is("temporary")) && !isVariable(token))
                 || (depth > 1 && token.is("hold"));
-        namesNewObject |= token.is("into") || token.is("create");
+        namesNewObject = token.is("into")
+                || token.is("create")
+                || (namesNewObject
+                        && (token.is("or") || token.is("replace") || token.is("local") || token.is("global")));
         awaitsSet = token.is("update") || token.is("alter") || (awaitsSet && !token.is("set"));
-        routine.executes |= depth == 1 && !hasOtherExecute && token.is("execute");
+        if (depth == 1
+                && !hasOtherExecute
+                && token.is("execute")
+                && (admitsExecute || wordsAfter(token).startsWith("("))) {
+            routine.executes = true;
+            routine.ownExecutes += callsBuilder(wordsAfter(token)) ? 0 : 1;
+            stringsAwaitSet = false;
+        }
+    }
+
+    private boolean callsBuilder(String words) {
+        Matcher call = CALL.matcher(words);
+        return call.lookingAt() && routine.builders.contains(call.group(1));
+    }
+
+    private boolean isVariable(SqlLexer temp) {
+        return depth == 1 && NO_TABLES_NAME.matcher(wordsAfter(temp)).lookingAt();
     }
 
     private static boolean names(SqlLexer token, String name) {
@@ -185,11 +234,13 @@ final class ClueScan {
 
     private void seeCode(String code) {
         if (depth == 0) {
-            changes |= ofRoutine(clues, code, standardStrings, true) != Effect.NONE;
+            changes |= ofRoutine(clues, code, standardStrings, true, Set.of()) != Effect.NONE;
         } else if (depth < DEEPEST_BODY) {
             ClueScan inner = new ClueScan(clues, code, standardStrings, depth + 1, routine);
             inner.isExecuted = followsExecute;
+            inner.continuesUpdate = inner.awaitsSet = stringsAwaitSet && followsConcatenation;
             changes |= inner.all();
+            stringsAwaitSet = inner.awaitsSet && !code.contains(";") && !code.equalsIgnoreCase("update");
             routine.awaitsSet |= inner.awaitsSet;
         }
     }
@@ -197,8 +248,12 @@ final class ClueScan {
     private void seeFirst(SqlLexer token) {
         stringsAreCode = depth > 0 ? !token.is("raise") : token.is("do");
         namesNewObject = false;
+        admitsExecute = true;
         hasOtherExecute = token.is("create") || token.is("alter") || token.is("grant") || token.is("revoke");
-        routine.spellsCommand |= depth > 1 && COMMAND.matcher(token.lowerCase()).matches();
+        routine.spellsCommand |= depth > 1
+                && (COMMAND.matcher(token.lowerCase()).matches()
+                        || (token.is('(')
+                                && BRACKETED_QUERY.matcher(wordsAfter(token)).lookingAt()));
         if (token.is("set")) {
             seeSet(wordsAfter(token));
         } else if (token.is("show") || token.is("reset")) {
@@ -233,7 +288,7 @@ final class ClueScan {
     private void seeSet(String rest) {
         Matcher name = SET_BY_NAME.matcher(rest);
         boolean isNamed = name.lookingAt();
-        if (SET_OF_TRANSACTION.matcher(rest).lookingAt()) {
+        if ((continuesUpdate && isNamed) || SET_OF_TRANSACTION.matcher(rest).lookingAt()) {
             if (isNamed) {
                 clues.noteMention(unquoted(name.group(1)));
             }
@@ -338,7 +393,14 @@ final class ClueScan {
             int tag = string.indexOf('$', 1) + 1;
             return string.substring(tag, string.length() - tag);
         }
-        return string.substring(string.indexOf('\'') + 1, string.length() - 1).replace("''", "'");
+        String quoted = string.substring(string.indexOf('\'') + 1, string.length() - 1);
+        return Character.toLowerCase(string.charAt(0)) == 'e'
+                ? ESCAPE.matcher(quoted)
+                        .replaceAll(escape -> Matcher.quoteReplacement(
+                                escape.group().equals("''")
+                                        ? "'"
+                                        : escape.group().translateEscapes()))
+                : quoted.replace("''", "'");
     }
 
     /** For a routine's body, in which a statement also begins after some keywords. */

@@ -1,7 +1,10 @@
 package dev.switchback.router.sql;
 
 import dev.switchback.router.sql.ClueScan.Effect;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a server for the functions, views and triggers that a session may have run, and reads what they can do to it. */
@@ -10,6 +13,8 @@ final class SessionRoutines {
 
     /** The planner expects far more rows than come, and would take long to compile the query. */
     private static final String WITHOUT_JIT = SqlFile.named("without_jit.sql");
+
+    private static final String BUILDS = "builds ";
 
     private final SessionClues clues;
     private final Answer bodies;
@@ -32,18 +37,38 @@ final class SessionRoutines {
     /** Once the server has answered. It also takes their clues. */
     Effect judge() {
         Effect most = wereRead() ? Effect.NONE : Effect.MAKES_SETTINGS;
+        Set<String> builders = builders();
         for (List<@Nullable String> row : bodies.textRows()) {
-            most = most.or(judge(String.valueOf(row.get(0)), String.valueOf(row.get(1))));
+            most = most.or(judge(String.valueOf(row.get(0)), String.valueOf(row.get(1)), builders));
         }
         return most;
     }
 
-    private Effect judge(String how, String text) {
+    /** A name counts only if every function that has it does. */
+    private Set<String> builders() {
+        Map<String, Boolean> verdicts = new HashMap<>();
+        for (List<@Nullable String> row : bodies.textRows()) {
+            String how = String.valueOf(row.get(0));
+            if (how.startsWith(BUILDS)) {
+                verdicts.merge(
+                        how.substring(BUILDS.length()),
+                        ClueScan.isBuilder(clues, String.valueOf(row.get(1))),
+                        Boolean::logicalAnd);
+            }
+        }
+        verdicts.values().removeIf(isBuilder -> !isBuilder);
+        return verdicts.keySet();
+    }
+
+    private Effect judge(String how, String text, Set<String> builders) {
+        if (how.startsWith(BUILDS)) {
+            return Effect.NONE;
+        }
         if (how.equals("reads")) {
             clues.noteMention(text);
             return Effect.NONE;
         }
-        Effect shown = ClueScan.ofRoutine(clues, text, true, how.equals("called"));
+        Effect shown = ClueScan.ofRoutine(clues, text, true, how.equals("called"), builders);
         return how.equals("foreign") ? shown.or(Effect.MAY_CHANGE_IT) : shown;
     }
 }

@@ -4,7 +4,11 @@ import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,19 +16,20 @@ import java.util.stream.IntStream;
 
 /** What a prepared statement takes and gives, as one server described it. */
 final class Shape {
-    private static final int BYTES_PER_PARAMETER = 24;
-    private static final int BYTES_PER_COLUMN = 80;
+    private static final int BYTES_PER_TYPE = 24;
+    private static final int DIGEST_BYTES = 48;
 
     // What a RowDescription has of a column before its type, and on each side of its modifier.
     private static final int ORIGIN_BYTES = 6;
     private static final int LENGTH_BYTES = 2;
     private static final int FORMAT_BYTES = 2;
 
-    private record Column(String name, int type, int modifier) {}
-
     private final Map<Integer, String> typeNames;
     private final List<Integer> parameterTypes = new ArrayList<>(0);
-    private final List<Column> columns = new ArrayList<>(0);
+    /** These have other numbers on another server, so the digest has only their places. */
+    private final List<Integer> usersColumnTypes = new ArrayList<>(0);
+
+    private byte[] columnsDigest = {};
 
     Shape(Map<Integer, String> typeNames) {
         this.typeNames = typeNames;
@@ -32,21 +37,45 @@ final class Shape {
 
     void take(Part description) {
         ByteBuf body = description.body();
-        for (int left = Wire.readCount(body); left > 0; left--) {
-            if (description.type() == Backend.PARAMETER_DESCRIPTION) {
+        if (description.type() == Backend.PARAMETER_DESCRIPTION) {
+            for (int left = Wire.readCount(body); left > 0; left--) {
                 parameterTypes.add(body.readInt());
-            } else {
-                columns.add(new Column(
-                        Wire.readText(body),
-                        body.skipBytes(ORIGIN_BYTES).readInt(),
-                        body.skipBytes(LENGTH_BYTES).readInt()));
-                body.skipBytes(FORMAT_BYTES);
             }
+        } else {
+            takeColumns(body);
+        }
+    }
+
+    private void takeColumns(ByteBuf body) {
+        MessageDigest digest = newDigest();
+        for (int left = Wire.readCount(body); left > 0; left--) {
+            int start = body.readerIndex();
+            digest.update(body.nioBuffer(start, Wire.skipText(body).readerIndex() - start));
+            int type = body.skipBytes(ORIGIN_BYTES).readInt();
+            int modifier = body.skipBytes(LENGTH_BYTES).readInt();
+            body.skipBytes(FORMAT_BYTES);
+            boolean isUsers = TypeNumbers.isUsers(type);
+            if (isUsers) {
+                usersColumnTypes.add(type);
+            }
+            digest.update(ByteBuffer.allocate(2 * Integer.BYTES)
+                    .putInt(isUsers ? 0 : type)
+                    .putInt(modifier)
+                    .flip());
+        }
+        columnsDigest = digest.digest();
+    }
+
+    private static MessageDigest newDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException required) {
+            throw new AssertionError("every Java has SHA-256", required);
         }
     }
 
     int heldBytes() {
-        return parameterTypes.size() * BYTES_PER_PARAMETER + columns.size() * BYTES_PER_COLUMN;
+        return DIGEST_BYTES + (parameterTypes.size() + usersColumnTypes.size()) * BYTES_PER_TYPE;
     }
 
     /** In another server's numbers. A type that cannot be found there stays as it was declared, if it was. */
@@ -68,19 +97,14 @@ final class Shape {
 
     /** By what PostgreSQL keeps or compares when it plans a statement again. */
     boolean isSameAs(Shape other) {
-        return columns.size() == other.columns.size()
-                && parameterTypes.size() == other.parameterTypes.size()
-                && IntStream.range(0, columns.size()).allMatch(at -> hasSameColumn(at, other))
-                && IntStream.range(0, parameterTypes.size())
-                        .allMatch(at -> isSameType(parameterTypes.get(at), other, other.parameterTypes.get(at)));
+        return Arrays.equals(columnsDigest, other.columnsDigest)
+                && areSameTypes(usersColumnTypes, other, other.usersColumnTypes)
+                && areSameTypes(parameterTypes, other, other.parameterTypes);
     }
 
-    private boolean hasSameColumn(int at, Shape other) {
-        Column mine = columns.get(at);
-        Column theirs = other.columns.get(at);
-        return mine.name().equals(theirs.name())
-                && mine.modifier() == theirs.modifier()
-                && isSameType(mine.type(), other, theirs.type());
+    private boolean areSameTypes(List<Integer> mine, Shape other, List<Integer> theirs) {
+        return mine.size() == theirs.size()
+                && IntStream.range(0, mine.size()).allMatch(at -> isSameType(mine.get(at), other, theirs.get(at)));
     }
 
     private boolean isSameType(int mine, Shape other, int theirs) {

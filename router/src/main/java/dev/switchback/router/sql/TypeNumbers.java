@@ -5,17 +5,19 @@ import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An enum or an extension's type has another OID in each store, and drivers remember OIDs. So a type keeps the number by
- * which this session first knew it. One that it has not met passes unchanged, since its driver will look that up. So do all,
- * once the driver has been seen to look up a number that it was shown, since numbers inside values are not rewritten.
+ * which this session first knew it. One that it has not met passes unchanged, since its driver will look that up. So does one
+ * that the driver has been seen to look up by its number, since numbers inside values are not rewritten.
  */
 final class TypeNumbers {
     private static final int FIRST_USER_OID = 16384;
@@ -36,10 +38,10 @@ final class TypeNumbers {
     /** In the order in which a number that has not been met is likely to come from them. */
     private final SequencedMap<Destination.Server, Map<Integer, String>> visited = new LinkedHashMap<>(2);
 
+    private final Set<String> namesLookedUp = new HashSet<>(2);
     private final UnlistedTypes unlisted = new UnlistedTypes();
     private Destination.@Nullable Server server;
     private Map<Integer, String> present = Map.of();
-    private boolean looksNumbersUp;
 
     void arrive(Destination store) {
         server = store.server();
@@ -114,8 +116,11 @@ final class TypeNumbers {
 
     /** Gives the present server's number for one that the client asks the catalog about. */
     int lookedUp(int number) {
-        looksNumbersUp |= known.containsKey(number);
-        return known.containsKey(number) || unlisted.has(number) ? toServer(number) : number;
+        String name = known.get(number);
+        if (name != null) {
+            namesLookedUp.add(name);
+        }
+        return name != null || unlisted.has(number) ? toServer(number) : number;
     }
 
     /** Rewrites a RowDescription or a ParameterDescription in place. */
@@ -136,7 +141,7 @@ final class TypeNumbers {
         Met met = firstMet.get(name);
         boolean isTaken = !name.equals(known.getOrDefault(oid, name)) || unlisted.hasMoved(oid);
         boolean wasMetHere = met == null || Objects.equals(met.where(), server);
-        if (met != null && (isTaken || (!wasMetHere && !looksNumbersUp))) {
+        if (met != null && (isTaken || (!wasMetHere && !namesLookedUp.contains(name)))) {
             return met.number();
         }
         int shown = isTaken ? FIRST_STAND_IN + known.size() : oid;

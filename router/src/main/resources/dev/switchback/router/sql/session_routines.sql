@@ -2,6 +2,7 @@
 --   called   the session named it or one of its callers ($1, one name a line)
 --   hooked   a trigger, default, view or policy uses it, or the session may have called any function ($2)
 --   foreign  it is in a language that the port does not read
+--   builds N it is named N, and a called one executes its result
 --   reads    the text is the name of a setting that some code reads. These come only if SQL was put together, here or in the session ($3).
 -- It walks down from what the session ran, so a function that nothing reaches costs only its name.
 WITH RECURSIVE own AS MATERIALIZED (
@@ -53,6 +54,11 @@ SELECT how, body FROM bodies
 WHERE how = 'foreign'
    OR body ~ ('set_config|advisory_lock|pg_settings|pg_temp|[[:<:]](listen|execute|prepare|deallocate|discard|temp|temporary)[[:>:]]'
     || '|(^|[;''$]|--[^[:cntrl:]]*|[*]/|[[:<:]](begin|atomic|then|else|loop))[[:space:]]*(re)?set[[:>:]]')
+UNION ALL
+SELECT 'builds ' || name, body FROM own JOIN sources USING (oid)
+WHERE name IN (SELECT call[1]
+               FROM named, pg_catalog.regexp_matches(named.body, 'execute[[:space:]]+(?:[a-z0-9_]+[.])?([a-z0-9_]+)[[:space:]]*[(]', 'g') call
+               WHERE how = 'called')
 UNION ALL
 -- set_config, and the session's advisory locks
 SELECT 'hooked', body FROM expressions WHERE tree LIKE '%:funcid 2078 %' OR tree LIKE '%:funcid 288_ %'

@@ -56,6 +56,56 @@ class SameSessionTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+            EXECUTE format('(SELECT 1 FROM %I) UNION (SELECT 1)', 'notes') | a
+            EXECUTE E'\\nSELECT 1'                                         | a
+            EXECUTE query_of('notes')                                      | a
+            PERFORM r.execute FROM (SELECT true AS execute) r              | a
+            EXECUTE E'\\nSET app.who = b'                                  | b
+            EXECUTE same(q)                                                | ends
+            EXECUTE query_of('notes'); EXECUTE q                           | ends
+            EXECUTE setter_of('app.who')                                   | ends
+            """)
+    void afterDynamicSql(String body, String who) {
+        store.execute("""
+                CREATE FUNCTION query_of(t text) RETURNS text LANGUAGE sql AS $$ SELECT 'SELECT 1 FROM ' || t $$;
+                CREATE FUNCTION setter_of(n text) RETURNS text LANGUAGE sql AS $$ SELECT 'SET ' || n || ' = b' $$;
+                CREATE FUNCTION same(q text) RETURNS text LANGUAGE sql AS $$ SELECT q $$;
+                CREATE FUNCTION act(q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN %s; END $$""".formatted(body));
+        try (RawClient client = client()) {
+            assertThat(client.ask("SET app.who = a; SELECT act('SET app.who = b')"))
+                    .doesNotContain("E:");
+            handOff("NEW");
+
+            assertThat(client.ask("SELECT who()")).isEqualTo(goesOnAs(who));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+            SELECT count(*) INTO temp FROM notes                          | a
+            INSERT INTO readings (id, temp) VALUES (1, 2)                 | a
+            EXECUTE 'UPDATE ' || temp || ' SET n = n + 1'                 | a
+            CREATE LOCAL TEMP TABLE t ()                                  | ends
+            EXECUTE 'UPDATE ' || temp || '; ' || 'SET work_mem = 100'     | ends
+            EXECUTE 'UPDATE ' || temp; EXECUTE '' || 'SET work_mem = 100' | ends
+            """)
+    void whenItsServerIsLostBesideATrigger(String body, String who) {
+        store.execute("""
+                CREATE FUNCTION hook() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE temp text; BEGIN %s; END $$;
+                CREATE TRIGGER hooked AFTER INSERT ON notes EXECUTE FUNCTION hook()""".formatted(body));
+        MortalHost host = new MortalHost(store, router);
+        try (RawClient client = client()) {
+            client.ask("SET app.who = a");
+            client.ask("SELECT 1");
+            host.shutDown();
+            router.detachTo(otherHost());
+
+            assertThat(client.ask("SELECT who()")).isEqualTo(goesOnAs(who));
+        }
+    }
+
     @Test
     void aSettingThatAViewMadeFollows() {
         store.execute("CREATE VIEW chooser AS SELECT set_config('app.who', 'b', false)");

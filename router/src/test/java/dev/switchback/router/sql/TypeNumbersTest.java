@@ -55,6 +55,18 @@ class TypeNumbersTest extends PortFixture {
     }
 
     @Test
+    void aTypeKeepsItsNumberThoughAnotherWasLookedUp() {
+        TypeNumbers types = new TypeNumbers();
+        types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "tags")));
+        int tags = types.toClient(20001);
+        types.lookedUp(types.toClient(20000));
+        types.arrive(new Destination("new", next.at("localhost").server(), "", Map.of(30000, "mood", 30001, "tags")));
+
+        assertThat(types.toClient(30000)).isEqualTo(30000);
+        assertThat(types.toClient(30001)).isEqualTo(tags);
+    }
+
+    @Test
     void twoTypesNeverShareANumber() {
         TypeNumbers types = new TypeNumbers();
         types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "size")));
