@@ -13,11 +13,11 @@ CREATE SCHEMA switchback_leave_requests;
 
 CREATE SCHEMA switchbackex_leave_requests;
 
-COMMENT ON SCHEMA switchbackex_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackex_leave_requests IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackfn_leave_requests;
 
-COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_leave_requests_xxxxxxx;
 
@@ -226,7 +226,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16966::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16975::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -623,7 +623,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   PERFORM set_config('switchback.wrapped_1038803020', CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config('switchback.kept', concat_ws(',', 'switchback.wrapped_1038803020', 'switchback.told_1038803020', 'switchback.written_link_1038803020', 'switchback.queued_1038803020', 'switchback.captured', 'switchback.posts',
+          set_config('switchback.kept', concat_ws(',', 'switchback.wrapped_1038803020', 'switchback.told_1038803020', 'switchback.written_link_1038803020', 'switchback.captured', 'switchback.posts',
                                         'switchback.wrapper'), true);
   IF NOT true AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
     RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
@@ -724,6 +724,25 @@ BEGIN
 ;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.bypassed_table() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (
+    SELECT format('the triggers, partitions or columns of %s', c.oid::regclass) FROM pg_class c
+    WHERE c.oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+                               AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')))
+      AND c.relkind IN ('r', 'p') AND coalesce(pg_partition_root(c.oid), c.oid) = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])
+      AND (EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND "switchbackfn_leave_requests".is_own_row(xmin))
+        OR EXISTS (SELECT FROM pg_trigger
+                   WHERE tgrelid = c.oid AND tgname LIKE '%switchback\_%' AND "switchbackfn_leave_requests".is_own_row(xmin))
+        OR EXISTS (SELECT FROM "switchbackfn_leave_requests".known WHERE kind = 'capture' AND holder = c.oid::regclass::text
+                     AND pg_stat_get_xact_tuples_deleted('pg_trigger'::regclass) > 0
+                     AND mark IS DISTINCT FROM "switchbackfn_leave_requests".capture_mark(c.oid))
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND "switchbackfn_leave_requests".is_own_row(xmin)))
+    LIMIT 1);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.bytes_between(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS bigint
     LANGUAGE plpgsql STABLE
     AS $$
@@ -777,7 +796,7 @@ BEGIN
     _slices := ARRAY(SELECT DISTINCT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM unnest(_keys) k);
   END IF;
   _open := "switchbackfn_leave_requests".enter_slices(true, _slices);
-  _ignored := "switchbackfn_leave_requests".admit_writer(_open);
+  _ignored := concat("switchbackfn_leave_requests".admit_writer(_open), CASE WHEN (_open[1]).alone THEN "switchbackfn_leave_requests".note_written_alone() END);
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
@@ -871,6 +890,33 @@ BEGIN
   UNION ALL SELECT '', concat(xmin, ctid) FROM pg_auth_members WHERE (SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)
   UNION ALL SELECT refobjid::text, objid::text FROM pg_depend
             WHERE (refclassid, classid) = ('pg_namespace'::regclass, 'pg_proc'::regclass) AND refobjid = ANY (ARRAY[to_regnamespace('"switchbackix_leave_requests"')::oid])) r(subject, version));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.catalogs(_described boolean) RETURNS regclass[]
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT oid::regclass FROM pg_class
+    WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind = 'r' AND oid < 16384
+      AND relname NOT IN ('pg_statistic', 'pg_statistic_ext_data', 'pg_largeobject', 'pg_largeobject_metadata')
+      AND _described = (relname IN (
+        'pg_aggregate', 'pg_attrdef', 'pg_attribute', 'pg_class', 'pg_constraint', 'pg_depend', 'pg_description',
+        'pg_enum', 'pg_index', 'pg_inherits', 'pg_partitioned_table', 'pg_policy', 'pg_proc', 'pg_rewrite',
+        'pg_sequence', 'pg_shdepend', 'pg_statistic_ext', 'pg_trigger', 'pg_type')));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.changed_definition() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (
+    WITH present AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".facts() WHERE definition IS NOT NULL)
+    SELECT holder FROM present p
+      FULL JOIN (SELECT * FROM "switchbackfn_leave_requests".known WHERE definition IS NOT NULL) k USING (holder, kind, name, definition)
+    WHERE (p.holder IS NULL OR k.holder IS NULL)
+      AND (holder, kind, name) IN (SELECT holder, kind, name FROM "switchbackfn_leave_requests".redefined)
+    LIMIT 1);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.chunk_end(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _size integer) RETURNS switchbackfn_leave_requests.key
@@ -1325,6 +1371,21 @@ UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHE
   LEFT JOIN LATERAL (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) LIMIT 1) r(living) ON true;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.count_up(_counter regclass, _by integer) RETURNS bigint
+    LANGUAGE plpgsql
+    SET lock_timeout TO '0'
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _reached bigint;
+BEGIN
+  PERFORM pg_advisory_xact_lock(1398227473, _counter::integer);
+  _reached := setval(_counter, coalesce(pg_sequence_last_value(_counter), 0) + _by);
+  RAISE SQLSTATE 'SB000';
+EXCEPTION WHEN SQLSTATE 'SB000' THEN
+  RETURN _reached;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.counts_of(_table oid) RETURNS switchbackfn_leave_requests.counts
     LANGUAGE plpgsql
     AS $$
@@ -1591,6 +1652,33 @@ UNION ALL (SELECT t.* FROM "switchbackfn_leave_requests"."wait for contract of e
 WHERE w._present IS NULL OR h._present IS NULL OR w."first_day" IS DISTINCT FROM h."first_day" OR w."days" IS DISTINCT FROM h."days" OR w."reason" IS DISTINCT FROM h."reason" OR w."status" IS DISTINCT FROM h."status" OR w."note" IS DISTINCT FROM h."note" OR w."revision" IS DISTINCT FROM h."revision" OFFSET 0) d;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.drop_idle_keys() RETURNS boolean
+    LANGUAGE plpgsql
+    SET lock_timeout TO '50ms'
+    AS $$
+BEGIN
+  IF NOT "switchbackfn_leave_requests".holds_keys() OR "switchbackfn_leave_requests".needs_keys() THEN
+    RETURN false;
+  END IF;
+  PERFORM FROM "switchbackmv_leave_requests".move FOR UPDATE;
+  IF "switchbackfn_leave_requests".needs_keys() THEN
+    RETURN false;
+  END IF;
+  EXECUTE (
+    SELECT coalesce(string_agg(format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT IF EXISTS %I;', h.holder, name), '' ORDER BY turn), '')
+    FROM "switchbackfn_leave_requests".late_keys k JOIN "switchbackfn_leave_requests".given_keys USING (holder, name),
+      LATERAL (SELECT 1, k.holder UNION ALL SELECT 2, "switchbackfn_leave_requests".first_holders(k) WHERE by_leaves) h(turn, holder));
+  -- A look has taken them as agreed, so that it notices if anyone else drops one.
+  UPDATE "switchbackfn_leave_requests".reading SET settled = NULL;
+  DELETE FROM "switchbackfn_leave_requests".agreed a USING "switchbackfn_leave_requests".given_keys k
+  WHERE a.holder = k.holder AND (a.kind, a.name) IN ((k.kind, k.name), ('comment on', format('table constraint %I on %s', k.name, k.holder)));
+  DELETE FROM "switchbackfn_leave_requests".given_keys;
+  DELETE FROM "switchbackfn_leave_requests".unfinished_keys;
+  RETURN true;
+EXCEPTION WHEN lock_not_available OR object_in_use THEN
+  RETURN false;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
     LANGUAGE sql STABLE
     RETURN 'SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END AS _record
@@ -1644,7 +1732,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.end_step(_step integer, _bytes bigint, _most bigint) RETURNS bigint
+CREATE FUNCTION switchbackfn_leave_requests.end_step(_step integer, _keys switchbackfn_leave_requests.key[], _bytes bigint, _most bigint) RETURNS bigint
     LANGUAGE plpgsql
     AS $$
 #variable_conflict use_column
@@ -1653,22 +1741,24 @@ DECLARE
   _read record;
   k "switchbackfn_leave_requests".key;
 BEGIN
-  FOR k IN SELECT k1, k2 FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step = _step AND NOT ended LOOP
+  FOREACH k IN ARRAY _keys LOOP
     _read := "switchbackfn_leave_requests".read_out(ARRAY[k]);
     IF _read._unfit <> '{}' THEN
       -- Its root row may come with the next statement.
-      UPDATE "switchbackfn_leave_requests".steps t SET step = _step + 1 WHERE xid = _own AND step = _step AND t."k1" = k.k1 AND t."k2" = k.k2;
+      WITH put_off AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE xid = _own AND step IN (_step, _step + 1) AND t."k1" = k.k1 AND t."k2" = k.k2 RETURNING rekeyed)
+      INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, _step + 1, k.*, bool_or(rekeyed) FROM put_off;
       CONTINUE;
     END IF;
     UPDATE "switchbackfn_leave_requests".steps t SET ended = true, record = _read._records[1]
+    FROM (SELECT ended, record FROM "switchbackfn_leave_requests".steps t WHERE xid = _own AND step = _step AND t."k1" = k.k1 AND t."k2" = k.k2) was
     WHERE xid = _own AND step = _step AND t."k1" = k.k1 AND t."k2" = k.k2
-    RETURNING _bytes + 100 + coalesce(octet_length(record), 0) INTO _bytes;
+    RETURNING _bytes + coalesce(octet_length(t.record), 0) + CASE WHEN was.ended THEN -coalesce(octet_length(was.record), 0) ELSE 100 END INTO _bytes;
     IF _bytes > _most THEN
       UPDATE "switchbackfn_leave_requests".steps SET ended = false, record = NULL WHERE xid = _own AND step = _step;
       EXIT;
     END IF;
   END LOOP;
-  RETURN _bytes + 2000;
+  RETURN _bytes;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.ends_a_move(_trigger name, _table oid) RETURNS boolean
@@ -1868,6 +1958,22 @@ BEGIN
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
 END $_$;
 
+CREATE TABLE switchbackfn_leave_requests.late_keys (
+    place integer NOT NULL,
+    holder text,
+    name text,
+    definition text,
+    by_leaves boolean
+);
+
+CREATE FUNCTION switchbackfn_leave_requests.first_holders(_key switchbackfn_leave_requests.late_keys) RETURNS SETOF text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT _key.holder WHERE NOT _key.by_leaves
+  UNION ALL
+  SELECT (pg_identify_object('pg_class'::regclass, relid, 0)).identity FROM pg_partition_tree(to_regclass(_key.holder)) WHERE isleaf AND _key.by_leaves
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.first_mark(_link integer) RETURNS bigint
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1958,6 +2064,29 @@ CREATE FUNCTION switchbackfn_leave_requests.gaps(_link integer) RETURNS bigint
   SELECT coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".gaps'), 0)
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.give_keys() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _key "switchbackfn_leave_requests".late_keys;
+  _holder text;
+BEGIN
+  PERFORM FROM "switchbackmv_leave_requests".move WHERE EXISTS (TABLE "switchbackfn_leave_requests".late_keys) FOR UPDATE;
+  FOR _key IN SELECT k.* FROM "switchbackfn_leave_requests".lacking_keys k LEFT JOIN "switchbackfn_leave_requests".key_order o USING (holder, name) ORDER BY o.place, k.place LOOP
+    FOR _holder IN SELECT "switchbackfn_leave_requests".first_holders(_key) LOOP
+      -- An earlier release's contract may have added it.
+      IF NOT EXISTS (SELECT FROM pg_constraint WHERE (conrelid, conname) = (to_regclass(_holder), _key.name)) THEN
+        EXECUTE format('ALTER TABLE %s ADD CONSTRAINT %I %s %s', _holder, _key.name, _key.definition, CASE WHEN _key.by_leaves THEN 'NOT VALID' END);
+      END IF;
+    END LOOP;
+    INSERT INTO "switchbackfn_leave_requests".carried SELECT holder, 'constraint', _key.name, -1
+    FROM (SELECT _key.holder UNION SELECT "switchbackfn_leave_requests".first_holders(_key)) h(holder) ON CONFLICT DO NOTHING;
+  END LOOP;
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".review_keys();
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.hand_over(k switchbackfn_leave_requests.key, r switchbackfn_leave_requests.record) RETURNS text[]
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2029,7 +2158,7 @@ BEGIN
   THEN
     RETURN false;
   END IF;
-  RETURN _lost OR "switchbackfn_leave_requests".has_prepared_orphan(_link);
+  RETURN _lost OR EXISTS (SELECT FROM "switchbackfn_leave_requests".prepared(_link) WHERE is_orphan);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_leave_requests.key) RETURNS boolean
@@ -2039,15 +2168,6 @@ CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.has_prepared_orphan(_link integer) RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  PERFORM pg_stat_clear_snapshot();
-  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".prepared(_link)
-                 WHERE millis > 4000 OR NOT EXISTS (SELECT FROM pg_stat_get_activity(holder)));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_record(k switchbackfn_leave_requests.key) RETURNS boolean
@@ -2233,6 +2353,13 @@ BEGIN
       AND c.relnamespace::regnamespace::text ~ '^"?switchbackgate_');
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.holds_keys() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".given_keys);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.holds_transactions(_link integer) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -2297,13 +2424,6 @@ CREATE FUNCTION switchbackfn_leave_requests.in_slot(_link integer, _number integ
   SELECT coalesce(pg_sequence_last_value("switchbackfn_leave_requests".slot(_link, _number)), 0)
 $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.is_acting() RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN CASE WHEN current_setting('switchback.acting_1038803020', true) <> '' THEN current_setting('switchback.acting_1038803020') = pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_leave_requests".password'), ')') ELSE false END;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (current_setting('application_name'::text) = 'switchback'::text);
@@ -2322,7 +2442,7 @@ CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bi
 CREATE FUNCTION switchbackfn_leave_requests.is_lost(_xid bigint) RETURNS boolean
     LANGUAGE sql
     AS $$
-  SELECT CASE WHEN _xid > 0 THEN pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted' ELSE false END
+  SELECT CASE WHEN _xid > 0 THEN "switchbackfn_leave_requests".status_of(_xid) IS NOT DISTINCT FROM 'aborted' ELSE false END
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_mirror_at(_stamp bigint, _epoch bigint, _authority boolean) RETURNS boolean
@@ -2347,6 +2467,14 @@ BEGIN
   RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]
                    AND (boot = (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())));
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_own_row(_xmin xid) RETURNS boolean
+    LANGUAGE sql
+    AS $$
+  SELECT CASE WHEN age(_xmin) > 0 THEN false
+              ELSE "switchbackfn_leave_requests".status_of(pg_current_xact_id()::text::bigint
+                     + (_xmin::text::bigint - pg_current_xact_id()::text::bigint & 4294967295)) = 'in progress' END
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_plain() RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
@@ -2953,7 +3081,7 @@ ORDER BY attrelid, attnum)) r, (
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
       JOIN pg_type ON pg_type.oid = atttypid
-      WHERE attname = name AND ((attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
+      WHERE attname = name AND (attidentity = 'a' OR (attnotnull OR typtype = 'd') AND NOT atthasdef AND attidentity = '' OR EXISTS (
         SELECT FROM pg_depend
         WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
           AND (classid = 'pg_constraint'::regclass OR classid = 'pg_class'::regclass
@@ -3671,6 +3799,20 @@ BEGIN
   RETURN true;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.needs_keys() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE alone OR authority AND boot = (SELECT token FROM "switchbackfn_leave_requests".running));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.never_called() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.new_gate_name() RETURNS text
     LANGUAGE sql
     RETURN quote_ident(('switchbackgate_leave_requests_'::text || "left"((gen_random_uuid())::text, 7)));
@@ -3697,17 +3839,13 @@ BEGIN
   WHERE true AND true;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[], OUT _writer xid) RETURNS xid
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  _place bigint;
 BEGIN
-  FOR _i IN 1 .. coalesce(cardinality(_keys), 0) LOOP
-    _place := nextval('"switchbackmv_leave_requests".places');
-  END LOOP;
-  IF _place IS NOT NULL THEN
-    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, _place, _keys::text);
+  IF cardinality(_keys) > 0 THEN
+    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".places', cardinality(_keys)), _keys::text)
+    RETURNING xmin INTO _writer;
   END IF;
 END $$;
 
@@ -3767,7 +3905,9 @@ BEGIN
   -- What needs nobody's word is agreed unasked, so that taking it back later is a change too. A rule that one
   -- layout has added for itself is not, and may go again.
   PERFORM "switchbackfn_leave_requests".agree(json_agg(r) FILTER (WHERE NOT own_rule))
-  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN ('constraint', 'index', 'NOT NULL on') AND NOT with_holder AS own_rule FROM "switchbackfn_leave_requests".redefined) r HAVING NOT bool_or(unsettled);
+  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN ('constraint', 'index', 'NOT NULL on') AND NOT with_holder
+          AND NOT (holder = root AND (holder, kind, name) IN (SELECT holder, kind, name FROM "switchbackfn_leave_requests".given_keys)) AS own_rule
+        FROM "switchbackfn_leave_requests".redefined) r HAVING NOT bool_or(unsettled);
   UPDATE "switchbackfn_leave_requests".reading SET (fingerprint, settled) = (SELECT fingerprint, settled FROM "switchbackfn_leave_requests".summed_up);
 EXCEPTION WHEN lock_not_available THEN
   IF NOT _unchanged THEN
@@ -3785,6 +3925,18 @@ BEGIN
     INSERT INTO "switchback_leave_requests".forms SELECT kind, id, form, ('"switchback_leave_requests"' || '.forms')::regclass::oid FROM altered WHERE form IS NOT NULL ORDER BY 1, 2
     ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form, home = excluded.home)
   INSERT INTO "switchback_leave_requests".forms SELECT 'owed', 0, '{}' FROM altered WHERE changes_records LIMIT 1 ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_key_order(_order json) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (SELECT * FROM json_populate_recordset(NULL::"switchbackfn_leave_requests".key_order, _order) EXCEPT TABLE "switchbackfn_leave_requests".key_order) THEN
+    PERFORM FROM "switchbackmv_leave_requests".move FOR UPDATE;
+    INSERT INTO "switchbackfn_leave_requests".key_order SELECT * FROM json_populate_recordset(NULL::"switchbackfn_leave_requests".key_order, _order)
+    ON CONFLICT (holder, name) DO UPDATE SET place = excluded.place;
+    PERFORM "switchbackfn_leave_requests".review_keys();
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_port_writer() RETURNS void
@@ -3871,6 +4023,7 @@ DECLARE
   -- A batch is bounded by its reply.
   _most bigint := CASE WHEN _is_batch THEN 16777216 ELSE 8388608 END;
   _is_empty boolean := _so_far.step IS NULL;
+  _has_ended boolean := (_so_far.ended AND _statement = _so_far.statement) IS TRUE;
   _read record;
   _written text;
   _bytes bigint;
@@ -3883,7 +4036,7 @@ BEGIN
       INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
   END IF;
-  IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
+  IF _so_far.ended AND NOT _has_ended THEN
     _so_far.step := _so_far.step + 1;
     -- Otherwise end_step may have put a record off until this one.
     _is_empty := true;
@@ -3901,13 +4054,19 @@ BEGIN
     INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
     _so_far.bytes := _bytes + 2000;
   ELSIF _so_far.bytes <= _most OR _rekeyed THEN
-    INSERT INTO "switchbackfn_leave_requests".steps AS t SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
-    ON CONFLICT (xid, step, k1, k2) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
-    IF _so_far.bytes <= _most AND _ends THEN
-      _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _so_far.bytes, _most);
+    IF _rekeyed THEN
+      UPDATE "switchbackfn_leave_requests".steps SET rekeyed = true WHERE ctid = ANY (ARRAY(
+        SELECT (SELECT ctid FROM "switchbackfn_leave_requests".steps t WHERE xid = _own AND step = _so_far.step AND t."k1" = k.k1 AND t."k2" = k.k2) FROM unnest(_keys) k));
+    END IF;
+    INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k ON CONFLICT DO NOTHING;
+    IF _so_far.bytes <= _most AND _has_ended THEN
+      _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _keys, _so_far.bytes, _most);
+    ELSIF _so_far.bytes <= _most AND _ends THEN
+      _keys := ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step = _so_far.step);
+      _so_far.bytes := "switchbackfn_leave_requests".end_step(_so_far.step, _keys, _so_far.bytes, _most) + 2000;
     END IF;
   END IF;
-  _written := set_config('switchback.progress_1038803020', ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+  _written := set_config('switchback.progress_1038803020', ROW(_so_far.step, _ends OR _has_ended, _statement, _so_far.bytes)::text, true);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_unconfirmed(_parts text[], _since xid) RETURNS void
@@ -4085,6 +4244,15 @@ CREATE FUNCTION switchbackfn_leave_requests.note_writer() RETURNS boolean
     LANGUAGE sql
     RETURN CASE WHEN switchbackfn_leave_requests.is_port() THEN ((current_setting('switchback.told_of_index_1038803020'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_leave_requests"'::text) IS NULL) OR switchbackfn_leave_requests.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_1038803020'::text, true) = switchbackfn_leave_requests.writer_today()) OR switchbackfn_leave_requests.is_agent() OR switchbackfn_leave_requests.is_wrapper() OR switchbackfn_leave_requests.record_direct_writer()) END;
 
+CREATE FUNCTION switchbackfn_leave_requests.note_written_alone() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM setval('"switchbackmv_leave_requests"' || '.written_alone', max(epoch)) FROM "switchbackmv_leave_requests".fences
+  HAVING max(epoch) > pg_sequence_last_value(('"switchbackmv_leave_requests"' || '.written_alone')::regclass);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.notice_overhaul() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -4164,6 +4332,11 @@ BEGIN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
   _fit := _fit AND (true OR "switchbackfn_leave_requests".holds_every_record(_link));
+  -- An open slice needs the keys, which would refuse the records that another link is still sending, in any order.
+  IF _fit AND NOT true AND _occasion <> 'HANDOFF' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys)
+     AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> _link) THEN
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its foreign keys wait until every shard that it is linked with has been reconciled';
+  END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;
@@ -4172,10 +4345,14 @@ BEGIN
       stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
   WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
     AND NOT (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".give_keys() WHERE _fit AND NOT true;
   -- The old store may be behind by then, so it must never be the mirror again.
-  IF FOUND AND _occasion = 'CONTRACT' THEN
+  IF _occasion = 'CONTRACT' THEN
     PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
-  ELSIF FOUND AND true THEN
+  ELSIF true THEN
     UPDATE "switchbackmv_leave_requests".refreshes SET unsure = false WHERE unsure;
   END IF;
 END $$;
@@ -4207,6 +4384,13 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
   OPEN _backlog SCROLL FOR SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2;
   SELECT "switchbackfn_leave_requests".stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.order_keys() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  EXECUTE (SELECT coalesce(string_agg(format('ALTER TRIGGER %I ON %s RENAME TO %I;', tgname, parent, wanted), ''), '') FROM "switchbackfn_leave_requests".misplaced_triggers);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
@@ -4852,23 +5036,29 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.prepared(_link integer) RETURNS TABLE(gid text, owner name, holder integer, run bigint, xid bigint, millis bigint)
+CREATE FUNCTION switchbackfn_leave_requests.prepared(_link integer) RETURNS TABLE(gid text, owner name, run bigint, xid bigint, millis bigint, is_orphan boolean)
     LANGUAGE plpgsql
     AS $_$
 BEGIN
+  PERFORM pg_stat_clear_snapshot();
   RETURN QUERY
-    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', -3)::integer, split_part(p.gid, ':', -2)::bigint,
-           split_part(p.gid, ':', -1)::bigint, (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint
+    SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', 5)::bigint, split_part(p.gid, ':', 6)::bigint,
+           (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint,
+           NOT EXISTS (
+             SELECT FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
+             WHERE (holder.backend_start > p.prepared) IS NOT TRUE
+               AND clock_timestamp() - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')
+                   <= coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, 4000) * interval '1 ms')
     FROM pg_prepared_xact() p
     WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}$'
+      AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}(:\d{1,6})?$'
       AND starts_with(p.gid, concat('switchback:leave_requests:', _link, ':'));
 END $_$;
 
-CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bigint, _xid bigint) RETURNS text
+CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bigint, _xid bigint, _hold_millis integer) RETURNS text
     LANGUAGE sql STABLE
     AS $$
-  SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid)
+  SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid, ':', _hold_millis)
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.put(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text DEFAULT 'never'::text, _steps switchbackfn_leave_requests.step[] DEFAULT NULL::switchbackfn_leave_requests.step[]) RETURNS void
@@ -4955,8 +5145,13 @@ BEGIN
                        set_config('switchback.storing', split_part(_outer, '|', -1), true));
   END IF;
   RETURN _known;
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR generated_always THEN
-  RETURN false;
+EXCEPTION
+  WHEN generated_always THEN
+    -- No UPDATE may set an identity, but the lent trigger may have.
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s t WHERE %s AND NOT (%s))', _table, _same_row, _differs) INTO _known;
+    RETURN _known;
+  WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+    RETURN false;
 END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
@@ -5967,6 +6162,16 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_shareable() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF (CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".runs_users_code_when_planned() ELSE "switchbackfn_leave_requests".runs_users_code() END) THEN
+    RAISE lock_not_available USING MESSAGE = 'the tables'' triggers or functions could tell that clients share a transaction, so each gets its own';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_ties_kept(_name text, _same_row text, _stored text[], _rows anyarray) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -5992,10 +6197,31 @@ BEGIN
   END LOOP;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_two_copies() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _changed text := "switchbackfn_leave_requests".written_catalog();
+BEGIN
+  IF _changed IS NULL AND EXISTS (SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true))) THEN
+    IF NOT "switchbackfn_leave_requests".facts_are_known() THEN
+      _changed := coalesce("switchbackfn_leave_requests".changed_definition(), "switchbackfn_leave_requests".bypassed_table());
+    END IF;
+  END IF;
+  IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone) END) THEN
+    RAISE feature_not_supported USING
+      MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',
+      DETAIL = format('The transaction has changed %s.', _changed),
+      HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.'
+             ' To write without a trigger of your own, disable that one by its name.';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_unaltered(_wrote_others boolean) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  PERFORM "switchbackfn_leave_requests".require_only_members() WHERE _wrote_others;
   IF NOT _wrote_others AND current_setting('track_counts')::boolean AND NOT EXISTS (
     SELECT FROM unnest('{pg_class, pg_attribute, pg_depend, pg_constraint, pg_type, pg_enum, pg_proc, pg_trigger}'::regclass[]) id
     WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)
@@ -6006,18 +6232,6 @@ BEGIN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: from cutover until contract a group''s schema may not change, since a rollback would lose that',
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.';
-  END IF;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.require_unbarred(_holder text, _name text) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _why text := (SELECT why FROM "switchbackfn_leave_requests".barred_actions WHERE (holder, name) = (_holder, _name));
-BEGIN
-  IF _why IS NOT NULL THEN
-    RAISE feature_not_supported USING MESSAGE = 'switchback: ' || _why,
-      HINT = 'Change those rows first, or write this after switchback contract or rollback.';
   END IF;
 END $$;
 
@@ -6132,6 +6346,18 @@ BEGIN
   UPDATE "switchback_leave_requests".versions t SET epoch = f.epoch, counter = t.counter + 1
   FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k, "switchbackmv_leave_requests".fences f
   WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND t.epoch < f.epoch;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.review_keys() RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '50ms'
+    AS $$
+BEGIN
+  DELETE FROM "switchbackfn_leave_requests".unfinished_keys;
+  PERFORM "switchbackfn_leave_requests".order_keys();
+  INSERT INTO "switchbackfn_leave_requests".unfinished_keys SELECT FROM "switchbackfn_leave_requests".unjoined_keys LIMIT 1;
+EXCEPTION WHEN lock_not_available THEN
+  INSERT INTO "switchbackfn_leave_requests".unfinished_keys DEFAULT VALUES;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.roll_forward(_link integer, _run bigint, _xid bigint, _number integer, _parcel switchbackfn_leave_requests.parcel) RETURNS text
@@ -6264,15 +6490,17 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
         _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
       END IF;
     END IF;
-    IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
+    IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' THEN
       DECLARE
         _rekeyed boolean := TG_LEVEL = 'ROW' AND "switchbackfn_leave_requests".ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t);
         END IF;
-        _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
-                                      "switchbackfn_leave_requests".this_statement(_batches));
+        -- A routed write ends its own step, after its keys have acted.
+        _ignored := "switchbackfn_leave_requests".note_step(
+          _keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1 AND current_setting('switchback.writer_1038803020', true) IS DISTINCT FROM 'routed',
+          current_setting('switchback.statement_1038803020', true));
       END;
     END IF;
   END IF;
@@ -6290,20 +6518,6 @@ BEGIN
   RETURN jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.run_queued_actions() RETURNS void
-    LANGUAGE plpgsql
-    AS $_$
-DECLARE
-  _next record;
-BEGIN
-  LOOP
-    DELETE FROM "switchbackfn_leave_requests".queued_actions WHERE turn = (SELECT min(turn) FROM "switchbackfn_leave_requests".queued_actions) RETURNING * INTO _next;
-    EXIT WHEN NOT FOUND;
-    EXECUTE format('SELECT %s.act_%s($1, $2::%s, $3::%3$s)', '"switchbackfn_leave_requests"', _next.action, _next.row_type) USING _next.event, _next.was, _next.now;
-  END LOOP;
-  PERFORM set_config('switchback.queued_1038803020', '', true);
-END $_$;
-
 CREATE FUNCTION switchbackfn_leave_requests.runs_nothing(_table regclass) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -6313,6 +6527,50 @@ BEGIN
      AND NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_type d ON d.oid IN (t.oid, t.typelem) WHERE attrelid = _table AND d.typtype = 'd')
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.runs_users_code() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _tables oid[] := ARRAY(
+    WITH RECURSIVE reached(id) AS (
+      SELECT id::oid FROM (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) own(id, key)
+      UNION
+      SELECT further.id FROM reached, LATERAL (
+        SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.id
+        UNION ALL
+        -- By way of their triggers, since no index finds a key by its parent.
+        SELECT conrelid FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint
+        WHERE tgrelid = reached.id AND confrelid = reached.id AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))) further(id))
+    SELECT id FROM reached);
+  _types oid[] := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger g WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
+                   AND (SELECT CASE WHEN pronamespace = to_regnamespace('"switchbackfn_leave_requests"') THEN false
+                                    WHEN lanname <> 'plpgsql' THEN true
+                                    ELSE NOT "switchbackfn_leave_requests".sees_only_its_row(concat(
+                                      prosrc, chr(10), substring(pg_get_triggerdef(g.oid) FROM ' WHEN (.*) EXECUTE FUNCTION '))) END
+                        FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = tgfoid))
+      OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY (_tables))
+      OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = ANY (_tables) AND adbin::text ~ format(
+                   ':funcid (%s|%s) ', 'txid_current()'::regprocedure::oid, 'pg_current_xact_id()'::regprocedure::oid))
+      OR EXISTS (
+        SELECT FROM (SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = ANY (_tables)
+                     UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = ANY (_tables) AND contype = 'c'
+                     UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = ANY (_tables)
+                     UNION ALL SELECT tableoid, oid FROM pg_type WHERE oid = ANY (_types) AND typtype = 'd'
+                     UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE contypid = ANY (_types)) caller(class, id),
+          LATERAL (SELECT FROM pg_depend JOIN pg_proc p ON p.oid = refobjid JOIN pg_language l ON l.oid = prolang
+                   WHERE classid = caller.class AND objid = caller.id AND refclassid = 'pg_proc'::regclass
+                     AND provolatile <> 'i' AND lanname NOT IN ('c', 'internal') OFFSET 0) called);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.runs_users_code_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".runs_users_code();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.same(_a switchbackfn_leave_requests.record, _b switchbackfn_leave_requests.record) RETURNS boolean
@@ -6390,7 +6648,6 @@ DECLARE
   _keys "switchbackfn_leave_requests".key[];
   _steps "switchbackfn_leave_requests".step[];
   _links integer[];
-  _sealer bigint;
   _packed "switchbackfn_leave_requests".parcel;
   _prepares boolean;
   _ignored text;
@@ -6398,14 +6655,13 @@ BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::"switchbackfn_leave_requests".key];
     _links := ARRAY[current_setting('switchback.written_link_1038803020')::integer];
-    _sealer := _own;
   ELSIF _own IS NOT NULL THEN
-    WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*, t.xmax::text::bigint AS sealer)
+    WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*)
     SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
-           array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0), min(sealer),
+           array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0),
            array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
              FILTER (WHERE ended OR rekeyed OR step < 0)
-    INTO _keys, _links, _sealer, _steps FROM taken k;
+    INTO _keys, _links, _steps FROM taken k;
   END IF;
   IF _keys IS NULL THEN
     _ignored := "switchbackfn_leave_requests".require_current(_gaps);
@@ -6421,8 +6677,7 @@ BEGIN
   _packed := "switchbackfn_leave_requests".pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   _ignored := CASE WHEN octet_length(_packed.records) > 16777216 THEN "switchbackfn_leave_requests".require_portable(_keys) END;
-  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
-  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _own + (_sealer - _own & 4294967295), _prepares, _gaps);
+  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.seal_held() RETURNS switchbackfn_leave_requests.sealing
@@ -6434,27 +6689,31 @@ DECLARE
 BEGIN
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN "switchbackfn_leave_requests".seal_packed(pg_catalog.current_setting('switchback.written_link_1038803020')::integer, _packed::"switchbackfn_leave_requests".parcel, NULL,
-                             pg_catalog.pg_current_xact_id()::pg_catalog.text::bigint, false, _gaps)
+                             false, _gaps)
     ELSE "switchbackfn_leave_requests".seal(_gaps, pg_catalog.current_setting('switchback.lone_1038803020', true)) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _xid bigint, _prepares boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
+CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _prepares boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _run bigint := (SELECT admitted_at FROM "switchbackmv_leave_requests".links WHERE link = _link);
+  _own bigint := pg_current_xact_id()::text;
+  _innermost bigint := "switchbackfn_leave_requests".note_changed(_link, _packed.keys::"switchbackfn_leave_requests".key[])::text;
+  -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
+  _xid bigint := _own + coalesce(_innermost - _own & 4294967295, 0);
   _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
                    || convert_to(coalesce(_steps::text, ''), getdatabaseencoding());
+  _hold_millis integer := 4000 + _packed.size + 2 * coalesce(cardinality(_steps), 0) + length(_parcel) / 2000;
   _sealed "switchbackfn_leave_requests".sealing := ROW(_link, _run, _xid, array_to_string(trim_array(_packed.stamps::bigint[], 1), ',', '0'),
-                                CASE WHEN _prepares THEN "switchbackfn_leave_requests".prepared_name(_link, _run, _xid) END, _parcel);
+                                CASE WHEN _prepares THEN "switchbackfn_leave_requests".prepared_name(_link, _run, _xid, _hold_millis) END,
+                                _parcel);
   _ignored text := concat(
-    "switchbackfn_leave_requests".note_changed(_link, _packed.keys::"switchbackfn_leave_requests".key[]), -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+    -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END,
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
-    set_config('idle_in_transaction_session_timeout',
-               (4000 + _packed.size + 2 * coalesce(cardinality(_steps), 0)
-                + length(_parcel) / 2000)::text, true),
+    set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
     "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
 BEGIN
   RETURN _sealed;
@@ -6467,6 +6726,22 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_hidden_rows(_names);
   RETURN true;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.sees_only_its_row(_source text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  RETURN _source !~* '["$\\]|/\*|\m(now|[xc]min|[xc]max|ctid)\M' AND NOT EXISTS (
+    SELECT FROM regexp_matches(
+      regexp_replace(lower(_source), $$--[^\n\r]*|'[^']*'|\m(new|old)\.\w+|\mdistinct\s+from\M$$, ' ', 'g'), '(::)?([[:alpha:]_]\w*)(\s*\()?', 'g') m(parts),
+      LATERAL (SELECT parts[1] IS NOT NULL, parts[2]::name, parts[3] IS NOT NULL) w(is_type, word, is_call)
+    WHERE (CASE WHEN word = ANY ('{begin,end,if,then,elsif,else,case,when,return,perform,raise,exception,new,old,tg_op,"null",true,false}')
+                  OR word = ANY ('{is,not,and,or,in,like,between,coalesce,nullif,greatest,least}') THEN true
+                WHEN is_type THEN (SELECT bool_and(typnamespace = 'pg_catalog'::regnamespace) FROM pg_type WHERE typname = word)
+                WHEN is_call THEN (SELECT bool_and(pronamespace = 'pg_catalog'::regnamespace
+                                                   AND (provolatile = 'i' OR word IN ('clock_timestamp', 'gen_random_uuid', 'random', 'pg_sleep')))
+                                   FROM pg_proc WHERE proname = word) END) IS NOT TRUE);
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.sequences() RETURNS bigint[]
     LANGUAGE plpgsql
@@ -6715,6 +6990,15 @@ BEGIN
                               'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".valid_fences GROUP BY link) l);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.status_of(_xid bigint) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN pg_xact_status(_xid::text::xid8);
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN 'aborted';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.still_current(_items switchbackfn_leave_requests.item[]) RETURNS switchbackfn_leave_requests.item[]
@@ -7673,6 +7957,7 @@ CREATE FUNCTION switchbackfn_leave_requests.store_sealed(_link integer, _parcel 
     AS $$
 DECLARE
   _steps "switchbackfn_leave_requests".step[] := nullif(_written_steps, '');
+  _is_shared boolean := EXISTS (SELECT FROM unnest(_steps) WHERE step = -3);
   _ignored text := "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]);
   _items "switchbackfn_leave_requests".item[] := "switchbackfn_leave_requests".unpack(_parcel);
   _refusal "switchbackfn_leave_requests".refusal;
@@ -7685,11 +7970,17 @@ BEGIN
         pg_size_pretty(8388608::bigint)))::"switchbackfn_leave_requests".refusal;
     END IF;
   END IF;
+  IF _is_shared THEN
+    _ignored := "switchbackfn_leave_requests".require_shareable();
+  END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
   _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
                                   CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
+  END IF;
+  IF _is_shared THEN
+    _ignored := "switchbackfn_leave_requests".require_shareable();
   END IF;
   _ignored := "switchbackfn_leave_requests".keep_added(_parcel, _items);
   IF true THEN
@@ -8068,9 +8359,8 @@ BEGIN
       _ignored := pg_sleep(0.002);
     END IF;
   END LOOP;
-  -- A setval could lower it.
   WHILE "switchbackfn_leave_requests".in_slot(_link, 0) < _number LOOP
-    _ignored := nextval("switchbackfn_leave_requests".slot(_link, 0));
+    _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(_link, 0), 1);
   END LOOP;
   _ignored := "switchbackfn_leave_requests".require_none_missed(_link, _gaps);
   _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, _xid));
@@ -8157,15 +8447,6 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.this_statement(_batches refcursor) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN CASE WHEN current_setting('track_counts')::boolean
-    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]) t(relation), "switchbackfn_leave_requests".counts_of(t.relation) c)
-    ELSE _batches::text END;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _key switchbackfn_leave_requests.key, _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
@@ -8217,6 +8498,15 @@ CREATE FUNCTION switchbackfn_leave_requests.ties_to_record(_key pg_constraint, _
   SELECT "switchbackfn_leave_requests".column_names(_key.conrelid, _key.conkey) = _child_key AND "switchbackfn_leave_requests".column_names(_key.confrelid, _key.confkey) = _parent_key
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.touched(_catalogs regclass[]) RETURNS SETOF regclass
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT id FROM unnest(_catalogs) id
+  WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+          + pg_stat_get_xact_tuples_deleted(id) > 0
+     OR (SELECT NOT current_setting('track_counts')::boolean)
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.triggered_among(_relations oid[]) RETURNS SETOF oid
     LANGUAGE sql STABLE
     AS $$
@@ -8253,7 +8543,7 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean) RETURNS SETOF switchbackfn_leave_requests.rejection
+CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean, _is_half boolean DEFAULT false) RETURNS SETOF switchbackfn_leave_requests.rejection
     LANGUAGE plpgsql
     AS $$
 #variable_conflict use_column
@@ -8282,14 +8572,16 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   _reason := "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context);
   IF _reason IS NULL THEN
     RAISE;
+  ELSIF (CASE WHEN NOT _is_half THEN "switchbackfn_leave_requests".drop_idle_keys() END) THEN
+    RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, _items, _replace);
   ELSIF cardinality(_units) = 1 THEN
     RETURN NEXT ROW(_units[1], _reason, SQLERRM, "switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint));
   ELSE
     _middle := _units[cardinality(_units) / 2];
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit <= _middle), _replace);
+      WHERE unit <= _middle), _replace, true);
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit > _middle), _replace);
+      WHERE unit > _middle), _replace, true);
   END IF;
 END $$;
 
@@ -8343,9 +8635,9 @@ BEGIN
   RETURN QUERY
     WITH prepared AS (SELECT * FROM "switchbackfn_leave_requests".prepared(_link)),
     slotted AS MATERIALIZED (
-      SELECT s.*, pg_xact_status(abs(s.xid)::text::xid8) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
+      SELECT s.*, "switchbackfn_leave_requests".status_of(abs(s.xid)) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
       WHERE s.xid <> 0)
-    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    SELECT p.run, p.xid, 'PREPARED', CASE WHEN p.is_orphan THEN p.millis ELSE 0 END, 0 FROM prepared p
     UNION ALL
     SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
@@ -8841,6 +9133,7 @@ CREATE FUNCTION switchbackfn_leave_requests.write(_kinds text[], _parts text[], 
 #variable_conflict use_column
 DECLARE
   _all "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
+  _is_shared boolean := NOT _atomic AND cardinality(_kinds) > 1;
   _fences bigint[];
   _asked "switchbackfn_leave_requests".operation[];
   _operations "switchbackfn_leave_requests".operation[];
@@ -8872,6 +9165,10 @@ BEGIN
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND cardinality(_all) = (SELECT count(*) FROM (SELECT DISTINCT unnest(_all)) k)
         THEN 'group' ELSE 'routed' END, true);
     END IF;
+  END IF;
+
+  IF _is_shared THEN
+    _ignored := "switchbackfn_leave_requests".require_shareable();
   END IF;
 
   SELECT array_agg(ROW(k."k1", k."k2", n, round, kind, epoch, k.epoch IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority), body::jsonb,
@@ -8958,7 +9255,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 
     _records := "switchbackfn_leave_requests".load_old(_keys);
     _ignored := "switchbackfn_leave_requests".require_kept(_keys, _given, _records);
-    _ignored := "switchbackfn_leave_requests".post(_keys, _atomic);
+        _ignored := concat("switchbackfn_leave_requests".post(_keys, _atomic), CASE WHEN _mark IS NULL THEN "switchbackfn_leave_requests".note_written_alone() END);
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
@@ -8986,6 +9283,12 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
 SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+  END IF;
+  IF _is_shared THEN
+    _ignored := "switchbackfn_leave_requests".require_shareable();
+    -- The old store has triggers of its own, and decides for itself.
+    INSERT INTO "switchbackfn_leave_requests".steps SELECT xid, -3, k1, k2, false FROM "switchbackfn_leave_requests".steps
+    WHERE xid = pg_current_xact_id_if_assigned()::text::bigint AND step = 0 LIMIT 1;
   END IF;
 
   -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
@@ -9178,7 +9481,9 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
     END IF;
   END IF;
   -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
-  IF _answer.mark IS NOT NULL THEN
+  IF _answer.mark IS NULL THEN
+    PERFORM "switchbackfn_leave_requests".note_written_alone();
+  ELSE
     DECLARE
       _link integer := ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer / 16;
       _apart boolean;
@@ -9323,21 +9628,45 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
         _ignored := "switchbackfn_leave_requests".require_carriable(_keys, _wrote_much);
       END IF;
     END IF;
-    IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' AND NOT "switchbackfn_leave_requests".is_acting() THEN
+    IF NOT true AND current_setting('switchback.written_link_1038803020', true) <> '' THEN
       DECLARE
         _rekeyed boolean := TG_LEVEL = 'ROW' AND "switchbackfn_leave_requests".ends_a_move(TG_NAME, TG_RELID);
       BEGIN
         IF TG_OP = 'UPDATE' THEN
           _rekeyed := EXISTS (SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t EXCEPT SELECT row_number() OVER (), ROW(t."employee_id", t."id")::text FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t);
         END IF;
-        _ignored := "switchbackfn_leave_requests".note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1,
-                                      "switchbackfn_leave_requests".this_statement(_batches));
+        -- A routed write ends its own step, after its keys have acted.
+        _ignored := "switchbackfn_leave_requests".note_step(
+          _keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1 AND current_setting('switchback.writer_1038803020', true) IS DISTINCT FROM 'routed',
+          current_setting('switchback.statement_1038803020', true));
       END;
     END IF;
   END IF;
     _keys := "switchbackfn_leave_requests".next_batch(_batches);
   END LOOP;
 
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.written_catalog() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _catalog regclass;
+  _is_written boolean;
+BEGIN
+  FOR _catalog IN SELECT * FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(false)) LOOP
+    IF pg_stat_get_xact_tuples_deleted(_catalog) > 0 OR NOT has_table_privilege(_catalog, 'SELECT') THEN
+      _is_written := current_setting('track_counts');
+    ELSE
+      EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s.is_own_row(xmin) %s)', _catalog, '"switchbackfn_leave_requests"',
+                     CASE WHEN _catalog = 'pg_namespace'::regclass THEN 'AND nspname !~ ''^pg_(toast_)?temp_''' END)
+      INTO _is_written;
+    END IF;
+    IF _is_written THEN
+      RETURN format('the catalog %s', _catalog);
+    END IF;
+  END LOOP;
   RETURN NULL;
 END $$;
 
@@ -9393,6 +9722,7 @@ CREATE FUNCTION switchbacksql_leave_requests.before_commit() RETURNS text
 DECLARE
   _writer text := pg_current_xact_id_if_assigned();
 BEGIN
+
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables) FROM "switchback_leave_requests".state;
   END IF;
@@ -9456,7 +9786,7 @@ BEGIN
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate',
-    'checks_every_commit', current_setting('synchronous_standby_names') <> ''
+    'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
@@ -9517,7 +9847,7 @@ BEGIN
   IF "switchbackfn_leave_requests".has_written() THEN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
-  PERFORM "switchbackfn_leave_requests".require_current(_gaps);
+  PERFORM "switchbackfn_leave_requests".require_two_copies(), "switchbackfn_leave_requests".require_current(_gaps);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.may_have_effect(_sql text) RETURNS boolean
@@ -9666,6 +9996,8 @@ CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) R
 DECLARE
   _link integer;
 BEGIN
+  -- Or this transaction's writes of the catalogs would count against the next one, in move_catalogs.sql.
+  PERFORM pg_stat_force_next_flush();
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     RETURN;
   END IF;
@@ -9707,6 +10039,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".pass WHERE pass = _pass) AND "switchbackfn_leave_requests".has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
+  PERFORM "switchbackfn_leave_requests".require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
 END $$;
 
@@ -10167,12 +10500,6 @@ CREATE TABLE switchbackfn_leave_requests.backlogs (
     untied boolean NOT NULL
 );
 
-CREATE TABLE switchbackfn_leave_requests.barred_actions (
-    holder text NOT NULL,
-    name text NOT NULL,
-    why text
-);
-
 CREATE VIEW switchbackfn_leave_requests.running AS
  SELECT boot.token
    FROM switchback_leave_requests.boot
@@ -10374,6 +10701,15 @@ UNION ALL
    FROM pg_database
   WHERE (pg_database.datname = current_database());
 
+CREATE VIEW switchbackfn_leave_requests.given_keys AS
+ SELECT carried.holder,
+    carried.kind,
+    carried.name,
+    carried.amendment,
+    carried.make
+   FROM switchbackfn_leave_requests.carried
+  WHERE ((carried.kind = 'constraint'::text) AND (carried.amendment = '-1'::integer));
+
 CREATE TABLE switchbackfn_leave_requests.held_back (
     k1 bigint NOT NULL,
     k2 bigint NOT NULL,
@@ -10396,6 +10732,12 @@ CREATE TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migr
 )
 PARTITION BY LIST (id);
 
+CREATE TABLE switchbackfn_leave_requests.key_order (
+    holder text NOT NULL,
+    name text NOT NULL,
+    place integer NOT NULL
+);
+
 CREATE VIEW switchbackfn_leave_requests.keyless AS
  SELECT name.name
    FROM switchbackfn_leave_requests.table_with_keyless_rows() name(name)
@@ -10404,6 +10746,17 @@ CREATE VIEW switchbackfn_leave_requests.keyless AS
 CREATE TABLE switchbackfn_leave_requests.known OF switchbackfn_leave_requests.fact;
 
 ALTER TABLE ONLY switchbackfn_leave_requests.known REPLICA IDENTITY FULL;
+
+CREATE VIEW switchbackfn_leave_requests.lacking_keys AS
+ SELECT k.place,
+    k.holder,
+    k.name,
+    k.definition,
+    k.by_leaves
+   FROM switchbackfn_leave_requests.late_keys k
+  WHERE ((to_regclass(k.holder) IS NOT NULL) AND (NOT (EXISTS ( SELECT
+           FROM switchbackfn_leave_requests.carried c
+          WHERE ((c.holder = k.holder) AND (c.kind = 'constraint'::text) AND (c.name = k.name))))));
 
 CREATE TABLE switchbackfn_leave_requests.late_posts (
     link integer NOT NULL,
@@ -10422,30 +10775,37 @@ CREATE TABLE switchbackfn_leave_requests."migration extract-leave uses this colu
 
 ALTER TABLE ONLY switchbackfn_leave_requests."migration extract-leave uses this column" REPLICA IDENTITY FULL;
 
+CREATE VIEW switchbackfn_leave_requests.misplaced_triggers AS
+ WITH acting AS (
+         SELECT g.tgrelid,
+            g.tgname,
+            format('RI_ConstraintTrigger_a_%s_%s'::text, lpad((o.place)::text, 7, '0'::text), g.oid) AS wanted,
+            (o.place < lag(o.place) OVER (PARTITION BY g.tgrelid ORDER BY g.tgname)) AS is_late,
+            (NOT (ARRAY[k.confdeltype, k.confupdtype] <@ '{a,r}'::"char"[])) AS writes
+           FROM switchbackfn_leave_requests.key_order o,
+            ((LATERAL ( SELECT to_regclass(o.holder) AS to_regclass
+                UNION
+                 SELECT pg_partition_tree.relid
+                   FROM pg_partition_tree(to_regclass(o.holder)) pg_partition_tree(relid, parentrelid, isleaf, level)) m(id)
+             JOIN pg_constraint k ON (((k.conrelid = (m.id)::oid) AND (k.contype = 'f'::"char") AND (k.conparentid = (0)::oid))))
+             JOIN pg_trigger g ON (((g.tgconstraint = k.oid) AND starts_with((g.tgname)::text, 'RI_ConstraintTrigger_a_'::text))))
+          WHERE (k.conname = o.name)
+        )
+ SELECT (acting.tgrelid)::regclass AS parent,
+    acting.tgname,
+    acting.wanted
+   FROM acting
+  WHERE ((acting.tgname <> acting.wanted) AND (acting.tgrelid IN ( SELECT acting_1.tgrelid
+           FROM acting acting_1
+          GROUP BY acting_1.tgrelid
+         HAVING (bool_or(acting_1.is_late) AND bool_or(acting_1.writes)))));
+
 CREATE SEQUENCE switchbackfn_leave_requests.password
     START WITH 1
     INCREMENT BY 1
     NO MINVALUE
     NO MAXVALUE
     CACHE 1;
-
-CREATE TABLE switchbackfn_leave_requests.queued_actions (
-    turn bigint NOT NULL,
-    action integer,
-    row_type regtype,
-    event text,
-    was text,
-    now text
-);
-
-ALTER TABLE switchbackfn_leave_requests.queued_actions ALTER COLUMN turn ADD GENERATED ALWAYS AS IDENTITY (
-    SEQUENCE NAME switchbackfn_leave_requests.queued_actions_turn_seq
-    START WITH 1
-    INCREMENT BY 1
-    NO MINVALUE
-    NO MAXVALUE
-    CACHE 1
-);
 
 CREATE TABLE switchbackfn_leave_requests.reading (
     catalog_mark text NOT NULL,
@@ -10529,6 +10889,22 @@ CREATE VIEW switchbackfn_leave_requests.triggers AS
     LATERAL unnest(s.tables) t(name),
     pg_trigger g
   WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
+
+CREATE TABLE switchbackfn_leave_requests.unfinished_keys (
+    since timestamp with time zone DEFAULT clock_timestamp() NOT NULL
+);
+
+CREATE VIEW switchbackfn_leave_requests.unjoined_keys AS
+ SELECT k.place,
+    k.holder,
+    k.name,
+    k.definition,
+    k.by_leaves
+   FROM (switchbackfn_leave_requests.late_keys k
+     JOIN switchbackfn_leave_requests.given_keys USING (holder, name))
+  WHERE (k.by_leaves AND (NOT (EXISTS ( SELECT
+           FROM pg_constraint
+          WHERE ((pg_constraint.conrelid = (to_regclass(k.holder))::oid) AND (pg_constraint.conname = k.name))))));
 
 CREATE VIEW switchbackfn_leave_requests.valid_fences AS
  SELECT fences.slice,
@@ -10759,6 +11135,13 @@ CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
 
 ALTER TABLE ONLY switchbackmv_leave_requests.writers REPLICA IDENTITY FULL;
 
+CREATE SEQUENCE switchbackmv_leave_requests.written_alone
+    START WITH 0
+    INCREMENT BY 1
+    MINVALUE 0
+    NO MAXVALUE
+    CACHE 1;
+
 ALTER TABLE ONLY switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION switchbackfn_leave_requests."migration extract-leave uses this column" DEFAULT;
 
 ALTER TABLE ONLY switchback_leave_requests.arrivals
@@ -10824,9 +11207,6 @@ ALTER TABLE ONLY switchback_leave_requests.versions
 ALTER TABLE ONLY switchbackfn_leave_requests.backlogs
     ADD CONSTRAINT backlogs_pkey PRIMARY KEY (link);
 
-ALTER TABLE ONLY switchbackfn_leave_requests.barred_actions
-    ADD CONSTRAINT barred_actions_pkey PRIMARY KEY (holder, name);
-
 ALTER TABLE ONLY switchbackfn_leave_requests.carried
     ADD CONSTRAINT carried_pkey PRIMARY KEY (holder, kind, name);
 
@@ -10836,14 +11216,20 @@ ALTER TABLE ONLY switchbackfn_leave_requests.cascade_stop
 ALTER TABLE ONLY switchbackfn_leave_requests.held_back
     ADD CONSTRAINT held_back_pkey PRIMARY KEY (k1, k2);
 
-ALTER TABLE ONLY switchbackfn_leave_requests.queued_actions
-    ADD CONSTRAINT queued_actions_pkey PRIMARY KEY (turn);
+ALTER TABLE ONLY switchbackfn_leave_requests.key_order
+    ADD CONSTRAINT key_order_pkey PRIMARY KEY (holder, name);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.late_keys
+    ADD CONSTRAINT late_keys_pkey PRIMARY KEY (place);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.steps
     ADD CONSTRAINT steps_pkey PRIMARY KEY (xid, step, k1, k2);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.unfinished_keys
+    ADD CONSTRAINT unfinished_keys_pkey PRIMARY KEY (since);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.added
     ADD CONSTRAINT added_pkey PRIMARY KEY (k1, k2);

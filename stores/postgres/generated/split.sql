@@ -13,11 +13,11 @@ CREATE SCHEMA switchback_employees;
 
 CREATE SCHEMA switchbackex_employees;
 
-COMMENT ON SCHEMA switchbackex_employees IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackex_employees IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackfn_employees;
 
-COMMENT ON SCHEMA switchbackfn_employees IS '{"format":5,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_employees IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_employees_xxxxxxx;
 
@@ -2471,7 +2471,9 @@ BEGIN
   -- What needs nobody's word is agreed unasked, so that taking it back later is a change too. A rule that one
   -- layout has added for itself is not, and may go again.
   PERFORM "switchbackfn_employees".agree(json_agg(r) FILTER (WHERE NOT own_rule))
-  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN ('constraint', 'index', 'NOT NULL on') AND NOT with_holder AS own_rule FROM "switchbackfn_employees".redefined) r HAVING NOT bool_or(unsettled);
+  FROM (SELECT holder, kind, name, unsettled, was IS NULL AND kind IN ('constraint', 'index', 'NOT NULL on') AND NOT with_holder
+          AND NOT (holder = root AND (holder, kind, name) IN (SELECT holder, kind, name FROM "switchbackfn_employees".given_keys)) AS own_rule
+        FROM "switchbackfn_employees".redefined) r HAVING NOT bool_or(unsettled);
   UPDATE "switchbackfn_employees".reading SET (fingerprint, settled) = (SELECT fingerprint, settled FROM "switchbackfn_employees".summed_up);
 EXCEPTION WHEN lock_not_available THEN
   IF NOT _unchanged THEN
@@ -3687,6 +3689,16 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.require_shareable() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF (CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".runs_users_code_when_planned() ELSE "switchbackfn_employees".runs_users_code() END) THEN
+    RAISE lock_not_available USING MESSAGE = 'the tables'' triggers or functions could tell that clients share a transaction, so each gets its own';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.require_ties_kept(_name text, _same_row text, _stored text[], _rows anyarray) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -4135,7 +4147,8 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     NULL;
   ELSIF "switchbackfn_employees".enter() THEN
 
-    _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+    -- A table that waits for its name is out of the application's sight, so its keys decide nothing.
+    _side := CASE WHEN _named THEN 'new' WHEN false THEN 'shared' ELSE 'action' END;
   _old_side := _named;
       IF _old_side AND false THEN
       _ignored := setval('"switchback_employees".old_layout_written_at', (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
@@ -4181,6 +4194,50 @@ BEGIN
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.runs_users_code() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _tables oid[] := ARRAY(
+    WITH RECURSIVE reached(id) AS (
+      SELECT id::oid FROM (VALUES (to_regclass('public.employees'), ARRAY['id']::text[]), (to_regclass('public.pay_periods'), ARRAY['employee_id']::text[])) own(id, key)
+      UNION
+      SELECT further.id FROM reached, LATERAL (
+        SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.id
+        UNION ALL
+        -- By way of their triggers, since no index finds a key by its parent.
+        SELECT conrelid FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint
+        WHERE tgrelid = reached.id AND confrelid = reached.id AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))) further(id))
+    SELECT id FROM reached);
+  _types oid[] := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger g WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
+                   AND (SELECT CASE WHEN pronamespace = to_regnamespace('"switchbackfn_employees"') THEN false
+                                    WHEN lanname <> 'plpgsql' THEN true
+                                    ELSE NOT "switchbackfn_employees".sees_only_its_row(concat(
+                                      prosrc, chr(10), substring(pg_get_triggerdef(g.oid) FROM ' WHEN (.*) EXECUTE FUNCTION '))) END
+                        FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = tgfoid))
+      OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY (_tables))
+      OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = ANY (_tables) AND adbin::text ~ format(
+                   ':funcid (%s|%s) ', 'txid_current()'::regprocedure::oid, 'pg_current_xact_id()'::regprocedure::oid))
+      OR EXISTS (
+        SELECT FROM (SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = ANY (_tables)
+                     UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = ANY (_tables) AND contype = 'c'
+                     UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = ANY (_tables)
+                     UNION ALL SELECT tableoid, oid FROM pg_type WHERE oid = ANY (_types) AND typtype = 'd'
+                     UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE contypid = ANY (_types)) caller(class, id),
+          LATERAL (SELECT FROM pg_depend JOIN pg_proc p ON p.oid = refobjid JOIN pg_language l ON l.oid = prolang
+                   WHERE classid = caller.class AND objid = caller.id AND refclassid = 'pg_proc'::regclass
+                     AND provolatile <> 'i' AND lanname NOT IN ('c', 'internal') OFFSET 0) called);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.runs_users_code_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".runs_users_code();
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.same(_a switchbackfn_employees.record, _b switchbackfn_employees.record) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -4209,6 +4266,22 @@ BEGIN
   PERFORM "switchbackfn_employees".require_no_hidden_rows(_names);
   RETURN true;
 END $$;
+
+CREATE FUNCTION switchbackfn_employees.sees_only_its_row(_source text) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  RETURN _source !~* '["$\\]|/\*|\m(now|[xc]min|[xc]max|ctid)\M' AND NOT EXISTS (
+    SELECT FROM regexp_matches(
+      regexp_replace(lower(_source), $$--[^\n\r]*|'[^']*'|\m(new|old)\.\w+|\mdistinct\s+from\M$$, ' ', 'g'), '(::)?([[:alpha:]_]\w*)(\s*\()?', 'g') m(parts),
+      LATERAL (SELECT parts[1] IS NOT NULL, parts[2]::name, parts[3] IS NOT NULL) w(is_type, word, is_call)
+    WHERE (CASE WHEN word = ANY ('{begin,end,if,then,elsif,else,case,when,return,perform,raise,exception,new,old,tg_op,"null",true,false}')
+                  OR word = ANY ('{is,not,and,or,in,like,between,coalesce,nullif,greatest,least}') THEN true
+                WHEN is_type THEN (SELECT bool_and(typnamespace = 'pg_catalog'::regnamespace) FROM pg_type WHERE typname = word)
+                WHEN is_call THEN (SELECT bool_and(pronamespace = 'pg_catalog'::regnamespace
+                                                   AND (provolatile = 'i' OR word IN ('clock_timestamp', 'gen_random_uuid', 'random', 'pg_sleep')))
+                                   FROM pg_proc WHERE proname = word) END) IS NOT TRUE);
+END $_$;
 
 CREATE FUNCTION switchbackfn_employees.set_list(_assignments text[], _columns bit varying) RETURNS text
     LANGUAGE plpgsql IMMUTABLE
@@ -5636,6 +5709,7 @@ CREATE FUNCTION switchbackfn_employees.write(_kinds text[], _parts text[], _epoc
 #variable_conflict use_column
 DECLARE
   _all "switchbackfn_employees".key[] := "switchbackfn_employees".keys_of(_parts);
+  _is_shared boolean := NOT _atomic AND cardinality(_kinds) > 1;
   _fences bigint[];
   _asked "switchbackfn_employees".operation[];
   _operations "switchbackfn_employees".operation[];
@@ -5660,6 +5734,9 @@ BEGIN
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _bypass := "switchbackfn_employees".begin_vetting(_all, ARRAY['public.employees', 'public.pay_periods']::text[]);
+  END IF;
+  IF _is_shared THEN
+    _ignored := "switchbackfn_employees".require_shareable();
   END IF;
 
   SELECT array_agg(ROW(k."k1", n, round, kind, epoch, k.epoch IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1], body::jsonb,
@@ -5794,6 +5871,10 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1))::text AS record FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
+  END IF;
+  IF _is_shared THEN
+    _ignored := "switchbackfn_employees".require_shareable();
+
   END IF;
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
@@ -6353,7 +6434,8 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
     NULL;
   ELSIF "switchbackfn_employees".enter() THEN
 
-    _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+    -- A table that waits for its name is out of the application's sight, so its keys decide nothing.
+    _side := CASE WHEN _named THEN 'new' WHEN false THEN 'shared' ELSE 'action' END;
   _old_side := _named;
       IF _old_side AND false THEN
       _ignored := setval('"switchback_employees".old_layout_written_at', (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
@@ -6403,6 +6485,7 @@ CREATE FUNCTION switchbacksql_employees.before_commit() RETURNS text
 DECLARE
   _writer text := pg_current_xact_id_if_assigned();
 BEGIN
+
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_employees".require_no_rewrite(tables) FROM "switchback_employees".state;
   END IF;
@@ -6466,7 +6549,7 @@ BEGIN
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate',
-    'checks_every_commit', current_setting('synchronous_standby_names') <> ''
+    'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
@@ -6738,7 +6821,10 @@ CREATE VIEW switchbackfn_employees.redefined AS
         CASE
             WHEN (changed.holder <> changed.root) THEN false
             WHEN (changed.holder = ANY (ARRAY[]::text[])) THEN (changed.kind <> ALL (ARRAY['partition'::text, 'setting'::text, 'setting of'::text, 'option of'::text, 'statistics object'::text]))
-            WHEN (changed.holder = ANY (ARRAY[]::text[])) THEN ((changed.kind = ANY (ARRAY['default of'::text, 'setting'::text, 'setting of'::text, 'option of'::text])) OR ((changed.now IS NULL) AND (changed.kind = ANY (ARRAY['constraint'::text, 'index'::text, 'NOT NULL on'::text])) AND (changed.was !~~ 'FOREIGN KEY%'::text)))
+            WHEN (changed.holder = ANY (ARRAY[]::text[])) THEN ((changed.kind = ANY (ARRAY['default of'::text, 'setting'::text, 'setting of'::text, 'option of'::text])) OR ((changed.was IS NOT NULL) AND (changed.kind = ANY (ARRAY['constraint'::text, 'index'::text, 'NOT NULL on'::text])) AND ((changed.was !~~ 'FOREIGN KEY%'::text) OR ((changed.kind, changed.name) IN ( SELECT p.kind,
+                p.name
+               FROM present p
+              WHERE (p.holder = ANY (ARRAY[]::text[])))))))
             WHEN (changed.holder = ANY (ARRAY['public.employees'::text])) THEN ((changed.kind = ANY (ARRAY['column'::text, 'default of'::text, 'NOT NULL on'::text, 'identity of'::text, 'expression of'::text])) OR ((changed.kind = ANY (ARRAY['constraint'::text, 'index'::text, 'NOT NULL on'::text])) AND ((changed.was IS NULL) OR (changed.holder = ANY (ARRAY['public.employees'::text])))))
             WHEN (changed.holder = ANY (ARRAY[]::text[])) THEN (changed.kind = ANY (ARRAY['rights for'::text, 'owner'::text, 'policy'::text, 'row security'::text]))
             ELSE NULL::boolean
@@ -7075,6 +7161,15 @@ UNION ALL
     pg_database_collation_actual_version(pg_database.oid) AS mark
    FROM pg_database
   WHERE (pg_database.datname = current_database());
+
+CREATE VIEW switchbackfn_employees.given_keys AS
+ SELECT carried.holder,
+    carried.kind,
+    carried.name,
+    carried.amendment,
+    carried.make
+   FROM switchbackfn_employees.carried
+  WHERE ((carried.kind = 'constraint'::text) AND (carried.amendment = '-1'::integer));
 
 CREATE VIEW switchbackfn_employees.hidden_dependencies AS
  SELECT DISTINCT facts.purpose,
