@@ -303,3 +303,48 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [An unknown outcome was told while the transaction was still open](unknown-outcome-told-too-soon.md) | fixed |
 |  | [The demo used up the new server's connections](merged-pools-fill-a-server.md) | fixed |
 |  | [A group's contract stuck on null values](group-contract-null-keys.md) | fixed |
+
+## Found in 6dc507c2 or later
+
+- [A cancel was lost while a large parameter waited at the gate](cancel-lost-at-the-gate.md)
+- [A client could replace the port's seal](client-replaced-the-seal.md)
+- [Separate clients' writes shared a transaction, and triggers could tell](clients-shared-a-transaction-under-triggers.md)
+- [The reply to a commit was dropped when its session ended](commit-reply-dropped-at-close.md)
+- [After cutover, the port acknowledged changes that a rollback lost](commit-with-one-copy-after-cutover.md)
+- [A disk from before a detach served without the writes since](disk-from-before-a-detach-served.md)
+- [A dropped foreign key went on deleting rows](dropped-key-still-cascades.md)
+- [A commit that both stores had was told to retry](forgotten-yes-told-as-no.md)
+- [A batch that was committed in part was said to have had no effect](half-done-batch-said-no-effect.md)
+- [A procedure that had committed was told that it had no effect](half-done-procedure-said-no-effect.md)
+- [A row whose key does not read back was never carried](key-that-prints-inexactly.md)
+- [A trigger that wrote after ours made one step of two statements](late-trigger-joined-two-statements.md)
+- [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
+- [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
+- [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)
+- [A new, empty table with a cascading key failed deletes of its parent](new-empty-table-refused-deletes.md)
+- [A new shard drew ids that belong on another](new-shard-drew-others-ids.md)
+- [One lookup renumbered every type](one-lookup-renumbered-every-type.md)
+- [An UPDATE in pieces was taken for a setting](pieced-update-taken-for-a-setting.md)
+- [A prepared statement was another statement after a handoff](prepared-statement-changed-at-a-handoff.md)
+- [A function that only read ended its session at a handoff](reading-function-ended-its-session.md)
+- [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
+- [A commit that was refused had notified](refused-commit-notified.md)
+- [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
+- [A rollback restored a rule that had changed under its name](rollback-restores-earlier-rule.md)
+- [A rollback brought back a dropped partition's rows](rollback-revives-dropped-partition.md)
+- [A snapshot missed the values that a rollback carried](rollback-snapshot-misses-values.md)
+- [One transaction with a savepoint stopped every write, and rollback](savepoint-stopped-every-write.md)
+- [One scenario's leftovers failed another](scenario-outlasted-its-cluster.md)
+- [After cutover, lastval() gave our counter](seal-changed-lastval.md)
+- [After a handoff or a restart, a session went on as another tenant](session-went-on-as-another-tenant.md)
+- [A query that the server had skipped was never answered](skipped-query-never-answered.md)
+- [A prepared commit whose landing took over a second could never commit](slow-prepared-commit-given-up.md)
+- [After cutover, triggers did not do what the foreign keys would](stand-ins-were-not-the-keys.md)
+- [`rollback` exited 0, or was barred, while SQL stayed on the new table](swap-back-never-ends.md)
+- [A swap left roles with rights that they should not have](swap-widens-rights.md)
+- [An extension's rows, and a new table's, were left behind](tables-outside-a-group.md)
+- [A terminated statement ran again in the next store](terminated-statement-ran-again.md)
+- [After a handoff, a type's number led nowhere](type-number-led-nowhere.md)
+- [An unrelated table's key capped a group's sequence](unrelated-key-capped-a-sequence.md)
+- [A variable named temp ended idle sessions at a restart](variable-named-temp-ended-sessions.md)
+- [Wide prepared statements filled the router](wide-statements-filled-the-router.md)

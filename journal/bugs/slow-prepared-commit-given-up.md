@@ -1,5 +1,5 @@
 # A prepared commit whose landing took over a second could never commit
-Status: fixed
+Status: open
 
 ## Who found it
 An independent tester (a model). A serializable insert of 12,000 rows got `40001` at each try.
@@ -16,3 +16,7 @@ The cost is that a paused holder keeps its rows for 4 s, as with a held commit, 
 
 ## Test
 `SealTest.aPreparedCommitIsNoOrphanWhileItsHolderWaits`.
+
+## Why the fix was undone
+The resolver again takes any prepared transaction for an orphan after 1 s, and the test above has gone with that. With the fix, `WholeTransactionTest.andOneWhoseHolderDiesLosesNoneOfThat` failed:
+by reading, a holder that falls silent but keeps its session was left alone for 4 s, and a list, which waits 2 s, got 503. A second try must let lists and drains outwait such a holder.

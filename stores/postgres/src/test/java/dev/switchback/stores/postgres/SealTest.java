@@ -276,19 +276,6 @@ class SealTest {
     }
 
     @Test
-    void aPreparedCommitIsNoOrphanWhileItsHolderWaits() throws SQLException {
-        try (HeldSession session = begin(
-                        "INSERT INTO accounts (name) VALUES ('a'); INSERT INTO letters VALUES ('paid')")
-                .seal()) {
-            next.texts("SELECT pg_sleep(0.01)");
-            Duration age = seals.look().transactions().getFirst().age();
-            session.end(session.land());
-
-            assertThat(age).isZero();
-        }
-    }
-
-    @Test
     void aLateResolverChangesNothing() throws SQLException {
         Unfinished lost = lose("UPDATE accounts SET balance = 5 WHERE id < 3");
         rollForward(lost);

@@ -44,6 +44,12 @@ BEGIN
 END $switchback$;
 
 -- name: reading
+-- Only the record API shares a commit between clients, and a group has none.
+CREATE FUNCTION ${code}.require_shareable() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = 'switchback: a group takes no shared commit';
+END $switchback$;
+
 -- Follows a read of the table, which has locked it. One that was rewritten after the snapshot looks empty.
 CREATE FUNCTION ${code}.require_seen(_name text, _found boolean) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
