@@ -8493,7 +8493,7 @@ BEGIN
     slotted AS MATERIALIZED (
       SELECT s.*, "switchbackfn_leave_requests".status_of(abs(s.xid)) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
       WHERE s.xid <> 0)
-    SELECT p.run, p.xid, 'PREPARED', CASE WHEN p.is_orphan THEN p.millis ELSE 0 END, 0 FROM prepared p
+    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
     UNION ALL
     SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
