@@ -195,7 +195,7 @@ public final class LinkWork implements ShardOrLink {
 
     private List<Blocker> cutoverBlockers(SideLook old, SideLook next, Standing ofOld) {
         List<Blocker> blockers = new ArrayList<>(old.scriptsUnknownTo(next));
-        blockers.addAll(SideLook.differing(old.uncarried(), next.uncarried()));
+        blockers.addAll(old.environment().differencesIn(next.environment()));
         if (ofOld.fences().stream().anyMatch(Standing.Fence::authority)) {
             blockers.addAll(ends.next().side().obstaclesToCutover());
         }

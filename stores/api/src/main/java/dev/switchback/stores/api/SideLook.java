@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param writers who has just written by direct SQL
  * @param outdated {@link Side#refit} or {@link Side#addRules} has work to do
  * @param scripts until cutover, those that a schema tool's history lists as run, by the history's name
- * @param uncarried until cutover, a digest of each thing that both stores must have though it is not carried, under its blocker
+ * @param environment described only until cutover
  */
 public record SideLook(
         long number,
@@ -33,7 +33,7 @@ public record SideLook(
         Duration replicaLag,
         boolean outdated,
         Map<String, Set<String>> scripts,
-        Map<Blocker, String> uncarried) {
+        Environment environment) {
     public SideLook(
             long number,
             String boot,
@@ -59,15 +59,7 @@ public record SideLook(
                 replicaLag,
                 outdated,
                 Map.of(),
-                Map.of());
-    }
-
-    /** For the {@code uncarried} of both stores. */
-    public static List<Blocker> differing(Map<Blocker, String> inOld, Map<Blocker, String> inNew) {
-        return inOld.entrySet().stream()
-                .filter(each -> !each.getValue().equals(inNew.get(each.getKey())))
-                .map(Map.Entry::getKey)
-                .toList();
+                Environment.NONE);
     }
 
     /** After cutover the tool would run such a script again. */

@@ -1,10 +1,9 @@
 package dev.switchback.stores.postgres.catalog;
 
-import dev.switchback.protocol.Blocker;
+import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +19,17 @@ public final class ExtensionRows {
                     : session.plainQuery(query, row -> row.getString(1)).getFirst();
         }
 
-        Blocker ifItDiffers() {
-            return Blocker.of(
+        Environment.Trait trait(Session session) {
+            return new Environment.Trait(
                     "extension_rows",
-                    name
-                            + " belongs to an extension, so it is not carried over, and the new store's is not known to hold the same",
+                    "the contents of " + name + ", which belongs to an extension and is not carried over",
+                    digest(session),
+                    true,
+                    List.of(),
+                    null,
                     "copy its contents there, and let our role read it in both stores; or, if each server may have its own, declare so in both: "
-                            + new Declaration((sequence ? "SEQUENCE " : "TABLE ") + name, "stays").statement());
+                            + new Declaration((sequence ? "SEQUENCE " : "TABLE ") + name, "stays").statement(),
+                    null);
         }
     }
 
@@ -37,11 +40,11 @@ public final class ExtensionRows {
         return new SqlTemplate().render(QUERIES + "relations");
     }
 
-    /** A digest of each, under what is to be said if the other store's differs. */
-    public static Map<Blocker, String> digests(Session session) {
-        Map<Blocker, String> digests = new LinkedHashMap<>();
-        session.records(new SqlTemplate().with("relations", query()).render(QUERIES + "digests"), Relation.class)
-                .forEach(relation -> digests.put(relation.ifItDiffers(), relation.digest(session)));
-        return digests;
+    static List<Environment.Trait> traits(Session session) {
+        return session
+                .records(new SqlTemplate().with("relations", query()).render(QUERIES + "digests"), Relation.class)
+                .stream()
+                .map(relation -> relation.trait(session))
+                .toList();
     }
 }

@@ -9,15 +9,11 @@ import java.util.List;
 /** Reads what a database has besides its tables, by whole_database.sql. */
 public record WholeDatabase(Session session) {
     private static final String QUERIES = "catalog/whole_database#";
-    private static final SqlTemplate SCOPE = new SqlTemplate()
-            .with("objects", new SqlTemplate().render(QUERIES + "objects"))
-            .with("grantee", new SqlTemplate().render(QUERIES + "grantee"));
+    private static final SqlTemplate SCOPE =
+            new SqlTemplate().with("objects", new SqlTemplate().render(QUERIES + "objects"));
 
     /** It is {@code filled} if it is materialized, and has been refreshed. */
     public record View(String name, boolean filled) {}
-
-    /** Something that only the new database's administrator can give it. Two are equal if they give the same. */
-    public record Preparation(String what, String statement) {}
 
     public static boolean isHeldBy(Layout layout) {
         return layout.tables().contains(TableSpec.EVERY_TABLE);
@@ -45,15 +41,5 @@ public record WholeDatabase(Session session) {
 
     public boolean hasLargeObjects() {
         return session.isTrue("SELECT EXISTS (SELECT FROM pg_largeobject_metadata)");
-    }
-
-    public List<Preparation> preparations() {
-        return session.records(SCOPE.render(QUERIES + "preparations"), Preparation.class);
-    }
-
-    /** The statement as it is to be run in this database. */
-    public String spell(Preparation preparation) {
-        return session.texts("SELECT format(?, current_database())", preparation.statement())
-                .getFirst();
     }
 }

@@ -2,7 +2,9 @@ package dev.switchback.stores.postgres.model;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Collections;
@@ -72,12 +74,38 @@ public record MoveSchema(
      *
      * @param sortedKeys key columns that sort by the database's default collation
      * @param settings those that the tables' defaults, rules and functions can read
+     * @param varying the subjects of their environments in which the old shards differ among themselves
      */
     public record Demands(
             List<String> sortedKeys,
             List<String> settings,
             @Nullable Boolean wholeDatabase,
-            @Nullable Boolean keepOld) {}
+            @Nullable Boolean keepOld,
+            @Nullable List<String> varying) {}
+
+    /** {@code tables} are the old store's. */
+    public Environments environments(List<String> tables) {
+        return new Environments(
+                keyColumns.equals(Group.KEY),
+                takesWholeDatabase(),
+                tables,
+                demands == null ? List.of() : demands.settings());
+    }
+
+    /** The settings without which no row may be stored, as subjects of an environment. */
+    public List<String> settingsOfRows() {
+        return demands == null
+                ? List.of()
+                : Stream.concat(Stream.of("timezone"), demands.settings().stream())
+                        .map(Environments::subjectOf)
+                        .toList();
+    }
+
+    /** An earlier release's design does not say in which settings its old shards differed. */
+    public List<String> varyingAmong(int oldShards) {
+        List<String> planned = demands == null ? null : demands.varying();
+        return planned != null ? planned : oldShards > 1 ? settingsOfRows() : List.of();
+    }
 
     public boolean keepsOldDatabase() {
         return demands != null && Objects.requireNonNullElse(demands.keepOld(), false);

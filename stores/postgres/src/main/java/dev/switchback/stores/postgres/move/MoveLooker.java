@@ -5,12 +5,12 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
-import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
@@ -168,9 +168,16 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                                                 .holdsUpAnUpgradeOf(stamp))
                         || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
                 awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
-                awaitsCutover(seen) && move.transplant().takesWholeDatabase()
-                        ? ExtensionRows.digests(session)
-                        : Map.of()));
+                awaitsCutover(seen) ? environment(session, start) : Environment.NONE));
+    }
+
+    private Environment environment(Session session, LookStart start) {
+        List<String> tables =
+                session.texts(datasetShard.names().template().fill("SELECT unnest(tables) FROM ${state}.state"));
+        return move.transplant()
+                .environments(tables)
+                .read(session, move.isOld(), start.zone().ofServer(datasetShard.server()))
+                .varyingIn(move.transplant().varyingAmong(move.links().shards()));
     }
 
     private boolean awaitsCutover(Seen seen) {

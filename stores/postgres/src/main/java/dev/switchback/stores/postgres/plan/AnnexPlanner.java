@@ -135,9 +135,10 @@ final class AnnexPlanner {
                             + " rows, and writers would wait while those were listed",
                     "run rollback --all, and start again");
         }
+        Surroundings.Reader reader = new Surroundings.Reader(inspector, names, known.environments(List.of()));
         Surroundings.compareDatabases(
-                Surroundings.ofEveryShard(inspector, request.store(), names, ReadSettings.by(List.of())),
-                Surroundings.ofEveryShard(inspector, move.store(), names, ReadSettings.by(List.of())),
+                reader.ofEveryShard(request.store(), true),
+                reader.ofEveryShard(move.store(), false),
                 origin.sortedKeys(),
                 refusals,
                 new Remarks());

@@ -10,6 +10,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
@@ -55,6 +56,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
             Slicing slicing,
             List<Origin> origins,
             List<DatabaseTraits> databases,
+            List<String> varying,
             List<SequenceBlock> blocks,
             Remarks remarks) {
         NewShardRehearsal.Outcome rehearse(Session session, int newShard, List<Origin.Sample> samples) {
@@ -91,11 +93,18 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         });
         SameDatabase.refuse(inspector, store, target);
         Refusals refusals = new Refusals();
-        Names names = Names.of(plan.dataset());
-        List<Surroundings> inOld = Surroundings.ofEveryShard(inspector, store, names, settingsOf(origin));
-        List<Surroundings> inNew = Surroundings.ofEveryShard(inspector, target, names, settingsOf(origin));
+        Surroundings.Reader reader = new Surroundings.Reader(
+                inspector,
+                Names.of(plan.dataset()),
+                new Environments(
+                        request.layout().holdsAGroup(),
+                        WholeDatabase.isHeldBy(request.layout()),
+                        origin.mapping().tableNames(),
+                        settingsOf(origin).names()));
+        List<Surroundings> inOld = reader.ofEveryShard(store, true);
+        List<Surroundings> inNew = reader.ofEveryShard(target, false);
         Surroundings.compareDatabases(inOld, inNew, origin.sortedKeys(), refusals, remarks);
-        Surroundings.compareSettings(inOld, inNew, refusals);
+        Surroundings.compareEnvironments(inOld, inNew, refusals);
         requireHistories(origin, refusals);
         warnOfComputedNames(origin, remarks);
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
@@ -119,6 +128,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 slicing,
                 origins,
                 inNew.stream().map(Surroundings::database).toList(),
+                Surroundings.varyingAmong(inOld),
                 blocks,
                 remarks);
     }
@@ -161,7 +171,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
             remarks.note(MoveCode.LIMITS);
         }
 
-        MoveSchema transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
+        MoveSchema transplant = transplant(groundwork, outcome, definitions);
         long records = groundwork.origins().stream()
                 .flatMap(each -> each.mapping().roots().stream())
                 .mapToLong(root -> root.table().rows())
@@ -264,10 +274,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
     }
 
     private MoveSchema transplant(
-            Origin origin,
-            NewShardRehearsal.Outcome outcome,
-            List<SequenceBlock> blocks,
-            List<PlannedFact> definitions) {
+            Groundwork groundwork, NewShardRehearsal.Outcome outcome, List<PlannedFact> definitions) {
+        Origin origin = groundwork.origins().getFirst();
+        List<SequenceBlock> blocks = groundwork.blocks();
         List<Long> leastEpochs = inspector.onEveryShard(
                 request.store(),
                 (session, _) -> LeastEpoch.of(session, Names.of(request.plan().dataset())));
@@ -299,7 +308,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         origin.sortedKeys(),
                         settingsOf(origin).names(),
                         WholeDatabase.isHeldBy(request.layout()),
-                        request.plan().keepsOldDatabase()));
+                        request.plan().keepsOldDatabase(),
+                        groundwork.varying()));
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

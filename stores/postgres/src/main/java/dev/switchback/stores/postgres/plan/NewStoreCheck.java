@@ -6,9 +6,9 @@ import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -47,9 +47,18 @@ public final class NewStoreCheck {
                 .distinct()
                 .toList());
         try {
-            compare(
-                    Surroundings.ofEveryShard(inspector, request.store(), names, settings()),
-                    Surroundings.ofEveryShard(inspector, request.move().store(), names, settings()));
+            Surroundings.Reader reader = reader(inspector.onShard(
+                    request.store(),
+                    0,
+                    (session, _) -> Installed.read(session, names)
+                            .map(Installed::tables)
+                            .orElse(List.of())));
+            List<Surroundings> old = reader.ofEveryShard(request.store(), true);
+            List<Surroundings> next = reader.ofEveryShard(request.move().store(), false);
+            Refusals refusals = new Refusals();
+            Surroundings.compareDatabases(old, next, sortedKeys(), refusals, new Remarks());
+            Surroundings.compareEnvironments(old, next, refusals);
+            refusals.throwIfAny();
             SameDatabase.refuse(inspector, request.store(), request.move().store());
         } catch (ProblemException e) {
             if (!e.problem().code().equals("store_unreachable")) {
@@ -63,13 +72,13 @@ public final class NewStoreCheck {
         SameDatabase.refuse(List.of(
                 SameDatabase.Shard.of(inspector, request.store(), oldShard),
                 SameDatabase.Shard.of(inspector, request.move().store(), newShard)));
-        List<Surroundings> next = List.of(read(request.move().store(), newShard));
+        List<Surroundings> next = List.of(read(false, newShard));
         try {
-            compare(List.of(read(request.store(), oldShard)), next);
+            compare(List.of(read(true, oldShard)), next);
         } catch (ProblemException _) {
             compare(
                     IntStream.range(0, request.store().shards().size())
-                            .mapToObj(shard -> read(request.store(), shard))
+                            .mapToObj(shard -> read(true, shard))
                             .toList(),
                     next);
         }
@@ -80,8 +89,8 @@ public final class NewStoreCheck {
         if (!sortedKeys().isEmpty()) {
             Refusals refusals = new Refusals();
             Surroundings.compareDatabases(
-                    List.of(read(request.store(), oldShard)),
-                    List.of(read(request.move().store(), newShard)),
+                    List.of(read(true, oldShard)),
+                    List.of(read(false, newShard)),
                     sortedKeys(),
                     refusals,
                     new Remarks());
@@ -90,25 +99,26 @@ public final class NewStoreCheck {
     }
 
     /** Not through the inspector, which would make a refusal of an outage. */
-    private Surroundings read(StoreSpec store, int shard) {
-        Server server = inspector.servers().apply(store, shard);
-        try (Session session = server.background()) {
-            return Surroundings.read(store.shardName(shard), session, server, names, settings());
+    private Surroundings read(boolean isOld, int shard) {
+        StoreSpec store = isOld ? request.store() : request.move().store();
+        try (Session session = inspector.servers().apply(store, shard).background()) {
+            return reader(List.of()).read(store, shard, session, isOld);
         }
     }
 
-    private ReadSettings settings() {
-        return new ReadSettings(
-                transplant.demands() == null ? List.of() : transplant.demands().settings());
+    private Surroundings.Reader reader(List<String> tables) {
+        return new Surroundings.Reader(inspector, names, transplant.environments(tables));
     }
 
-    /** An earlier release's plan asked nothing of the settings. */
+    /** Writers wait for this, so it asks only for what the rows need. The rest holds up a cutover. */
     private void compare(List<Surroundings> old, List<Surroundings> next) {
         Refusals refusals = new Refusals();
         Surroundings.compareDatabases(old, next, sortedKeys(), refusals, new Remarks());
-        if (transplant.demands() != null) {
-            Surroundings.compareSettings(old, next, refusals);
-        }
+        old.getFirst()
+                .environment()
+                .varyingIn(Surroundings.varyingAmong(old))
+                .differencesIn(next.getFirst().environment(), transplant.settingsOfRows())
+                .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
         refusals.throwIfAny();
     }
 

@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.DropTarget;
+import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Keys;
@@ -159,7 +160,9 @@ record Origin(
                 ofAGroup ? finishing.rulesAsTheyWere(real) : finishing.rules(),
                 session
                         .query(
-                                new SqlTemplate().render("plan/survey#mends"),
+                                new SqlTemplate()
+                                        .with("createRole", Environments.createRole())
+                                        .render("plan/survey#mends"),
                                 row -> Map.entry(row.getString(1), row.getString(2)))
                         .stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),

@@ -1,12 +1,8 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.Layout;
-import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.postgres.catalog.Definition;
-import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
-import dev.switchback.stores.postgres.catalog.WholeDatabase.Preparation;
 import dev.switchback.stores.postgres.catalog.WholeDatabase.View;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.MoveSchema;
@@ -14,18 +10,12 @@ import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.List;
-import java.util.Map;
 
 /** What moves although no table needs it. That is nothing, unless the dataset is a whole database. */
-record Remainder(
-        List<Definition.Address> objects,
-        List<View> views,
-        List<Preparation> preparations,
-        Map<Blocker, String> extensionRows) {
-
+record Remainder(List<Definition.Address> objects, List<View> views) {
     static Remainder read(Session session, Layout layout, Refusals refusals, Remarks remarks) {
         if (!WholeDatabase.isHeldBy(layout)) {
-            return new Remainder(List.of(), List.of(), List.of(), Map.of());
+            return new Remainder(List.of(), List.of());
         }
         WholeDatabase database = new WholeDatabase(session);
         if (database.hasLargeObjects()) {
@@ -45,7 +35,7 @@ record Remainder(
                         "the rows of the materialized view " + view.name()
                                 + " are not copied: the other store computes them, after the copy and after each REFRESH",
                         "if they must stay exactly as they are, keep them in a table"));
-        return new Remainder(database.objects(), views, database.preparations(), ExtensionRows.digests(session));
+        return new Remainder(database.objects(), views);
     }
 
     List<String> viewNames() {
@@ -59,20 +49,5 @@ record Remainder(
                 .filter(name -> views.contains(new View(name, true)))
                 .map(name -> new MoveSchema.Index(name, "REFRESH MATERIALIZED VIEW " + name + ";"))
                 .toList();
-    }
-
-    void requirePrepared(Session inNew, Refusals refusals) {
-        if (!extensionRows.isEmpty()) {
-            SideLook.differing(extensionRows, ExtensionRows.digests(inNew))
-                    .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
-        }
-        WholeDatabase database = new WholeDatabase(inNew);
-        List<Preparation> held = preparations.isEmpty() ? List.of() : database.preparations();
-        preparations.stream()
-                .filter(each -> !held.contains(each))
-                .forEach(each -> refusals.add(
-                        "unfit_server",
-                        "the old database has " + each.what() + " that is not the same here",
-                        "run there: " + database.spell(each)));
     }
 }

@@ -57,7 +57,6 @@ final class SchemaImporter {
         here.restoreSearchPath();
         requireOwnersMayCreate(session, refusals);
         requireRoles(origin.mapping().layout().holdsAGroup(), refusals);
-        origin.remainder().requirePrepared(session, refusals);
         refusals.throwIfAny();
     }
 

@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.Inspector;
-import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -12,31 +14,45 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 
 /** What a shard's database gives to the tables in it. That does not move with them, so a move compares it. */
-record Surroundings(DatabaseTraits database, ReadSettings.Held settings) {
+record Surroundings(String shard, DatabaseTraits database, Environment environment) {
+    private static final String ZONE = Environments.subjectOf("timezone");
 
-    static Surroundings read(String shard, Session session, Server server, Names names, ReadSettings settings) {
-        return new Surroundings(DatabaseTraits.read(session), settings.heldBy(shard, session, server, names));
+    record Reader(Inspector inspector, Names names, Environments environments) {
+        Surroundings read(StoreSpec store, int shard, Session session, boolean isOld) {
+            String zone = OwnZone.ofServer(session, inspector.servers().apply(store, shard), names);
+            return new Surroundings(
+                    store.shardName(shard), DatabaseTraits.read(session), environments.read(session, isOld, zone));
+        }
+
+        List<Surroundings> ofEveryShard(StoreSpec store, boolean isOld) {
+            return inspector.onEveryShard(store, (session, shard) -> read(store, shard, session, isOld));
+        }
     }
 
-    static List<Surroundings> ofEveryShard(Inspector inspector, StoreSpec store, Names names, ReadSettings settings) {
-        return inspector.onEveryShard(
-                store,
-                (session, shard) -> read(
-                        store.shardName(shard), session, inspector.servers().apply(store, shard), names, settings));
+    static List<String> varyingAmong(List<Surroundings> shards) {
+        return Environment.varyingAmong(
+                shards.stream().map(Surroundings::environment).toList());
     }
 
-    static void compareSettings(List<Surroundings> inOld, List<Surroundings> inNew, Refusals refusals) {
-        ReadSettings.requireAlike(
-                inOld.stream().map(Surroundings::settings).toList(),
-                inNew.stream().map(Surroundings::settings).toList(),
-                refusals);
+    static void compareEnvironments(List<Surroundings> inOld, List<Surroundings> inNew, Refusals refusals) {
+        List<String> varying = varyingAmong(inOld);
+        for (Surroundings next : inNew) {
+            boolean hasAnOldZone = inOld.stream().anyMatch(old -> old.environment.agreesWith(next.environment, ZONE));
+            List<String> free = varying.stream()
+                    .filter(subject -> hasAnOldZone || !subject.equals(ZONE))
+                    .toList();
+            inOld.stream()
+                    .flatMap(old -> old.environment.varyingIn(free).differencesIn(next.environment).stream())
+                    .distinct()
+                    .forEach(each -> refusals.add(each.code(), next.shard + ": " + each.message(), each.next()));
+        }
     }
 
     /** {@code keys} are those that sort by the database's default collation. */
     static void compareDatabases(
             List<Surroundings> inOld, List<Surroundings> inNew, List<String> keys, Refusals refusals, Remarks remarks) {
         for (Surroundings shard : inNew) {
-            String name = shard.settings().shard();
+            String name = shard.shard();
             DatabaseTraits next = shard.database();
             inOld.stream()
                     .map(Surroundings::database)

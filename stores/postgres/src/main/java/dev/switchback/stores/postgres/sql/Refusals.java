@@ -46,7 +46,10 @@ public final class Refusals {
             try {
                 later.run();
             } catch (ProblemException more) {
-                blockers.addAll(more.problem().blockers());
+                List<String> advised = blockers.stream().map(Blocker::next).toList();
+                more.problem().blockers().stream()
+                        .filter(each -> !advised.contains(each.next()))
+                        .forEach(blockers::add);
             }
         }
         throwIfAny();

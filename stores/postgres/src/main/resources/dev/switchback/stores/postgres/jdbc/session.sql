@@ -30,5 +30,10 @@ FROM pg_settings JOIN (VALUES
   -- The default stands, but not what another client of a pooler has left behind.
   ('search_path', NULL)
 ) ours(name, wanted) USING (name)
+-- For environment.sql.
+UNION ALL SELECT 'switchback.given_at_login', coalesce(string_agg(lower(option_name), ','), '')
+FROM pg_db_role_setting, pg_options_to_table(setconfig)
+WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+  AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
 -- A move's old tables go on answering us when they answer nobody else.
 UNION ALL SELECT 'switchback.stale_reads', 'on'

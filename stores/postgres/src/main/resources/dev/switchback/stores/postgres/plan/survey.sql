@@ -26,12 +26,7 @@ SELECT rolname AS name, pg_has_role(oid, 'USAGE') AND pg_has_role(oid, CASE
 FROM pg_roles
 
 -- name: mends
-SELECT 'role ' || rolname, concat(
-  'CREATE ROLE ', quote_ident(rolname), CASE WHEN NOT rolinherit THEN ' NOINHERIT' END,
-  CASE WHEN rolbypassrls THEN ' BYPASSRLS' END, CASE WHEN rolcanlogin THEN ' LOGIN' END,
-  (SELECT ' IN ROLE ' || string_agg(DISTINCT roleid::regrole::text, ', ') FROM pg_auth_members WHERE member = r.oid),
-  CASE WHEN rolcanlogin THEN '; -- and give it the same password' END)
-FROM pg_roles r
+SELECT 'role ' || rolname, ${createRole} FROM pg_roles
 UNION ALL
 SELECT format('extension %I', extname), format('CREATE EXTENSION %I SCHEMA %s', extname, extnamespace::regnamespace)
 FROM pg_extension

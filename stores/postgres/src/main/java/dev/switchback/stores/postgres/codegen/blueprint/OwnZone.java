@@ -107,10 +107,13 @@ public record OwnZone(
         }
     }
 
-    /** That of the session's shard, with one name for UTC. */
-    public static String of(Session session, Server server, Names names) {
-        String zone = read(session, names).wanted(server);
-        return UTC.contains(zone) ? "UTC" : zone;
+    /** That of a session which is given none. */
+    public static String ofServer(Session session, Server server, Names names) {
+        return read(session, names).ofServer(server);
+    }
+
+    public String ofServer(Server server) {
+        return given != null ? ofLog : ofTheServer(server.login());
     }
 
     private static OwnZone read(Session session, Names names) {

@@ -1,0 +1,114 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Blocker;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard gives its sessions and a move does not carry, so that both stores must have it already.
+ *
+ * @param name takes the place of {@code {name}} in advice
+ * @param traits by subject, in the order in which their advice can be followed
+ * @param varying subjects on which the old shards differ among themselves, so that any value will do
+ */
+public record Environment(String name, Map<String, Trait> traits, Set<String> varying) {
+    /** Of a shard that was not described. It differs from none. */
+    public static final Environment NONE = of("", List.of());
+
+    /**
+     * One thing that a shard has.
+     *
+     * @param subject in words, which are the same in both stores
+     * @param binding it is compared if either store says so
+     * @param within it counts only if the old store has these subjects, and the new one has them or must get them
+     * @param otherwise the subject whose value holds in a store that lacks this one
+     * @param toGive advice, in which {@code {value}} is the old store's. With none, the new store may lack it.
+     * @param toTake with none, the new store may have it alone
+     */
+    public record Trait(
+            String code,
+            String subject,
+            String value,
+            boolean binding,
+            List<String> within,
+            @Nullable String otherwise,
+            @Nullable String toGive,
+            @Nullable String toTake) {}
+
+    public static Environment of(String name, List<Trait> traits) {
+        Map<String, Trait> bySubject = new LinkedHashMap<>();
+        traits.forEach(trait -> bySubject.put(trait.subject(), trait));
+        return new Environment(name, Collections.unmodifiableMap(bySubject), Set.of());
+    }
+
+    public static List<String> varyingAmong(List<Environment> shards) {
+        return shards.stream()
+                .flatMap(shard -> shard.traits.keySet().stream())
+                .distinct()
+                .filter(subject -> shards.stream().anyMatch(shard -> !shard.agreesWith(shards.getFirst(), subject)))
+                .toList();
+    }
+
+    public Environment varyingIn(List<String> subjects) {
+        return new Environment(name, traits, Set.copyOf(subjects));
+    }
+
+    public boolean agreesWith(Environment other, String subject) {
+        return valueOf(subject).equals(other.valueOf(subject));
+    }
+
+    /** Of an old shard: what a session would find changed in that new one. */
+    public List<Blocker> differencesIn(Environment next) {
+        if (traits.isEmpty() || next.traits.isEmpty()) {
+            return List.of();
+        }
+        return differencesIn(
+                next,
+                Stream.concat(traits.keySet().stream(), next.traits.keySet().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    public List<Blocker> differencesIn(Environment next, List<String> subjects) {
+        return subjects.stream()
+                .flatMap(subject -> Stream.ofNullable(traits.getOrDefault(subject, next.traits.get(subject))))
+                .filter(trait -> binds(trait.subject()) || next.binds(trait.subject()))
+                .filter(trait -> trait.within().stream()
+                        .allMatch(
+                                whole -> traits.containsKey(whole) && (binds(whole) || next.traits.containsKey(whole))))
+                .flatMap(trait -> difference(trait, next).stream())
+                .toList();
+    }
+
+    private Optional<Blocker> difference(Trait trait, Environment next) {
+        Optional<String> wanted = valueOf(trait.subject()).or(() -> valueOf(trait.otherwise()));
+        Optional<String> held = next.valueOf(trait.subject()).or(() -> next.valueOf(trait.otherwise()));
+        if (wanted.equals(held) || (held.isPresent() && varying.contains(trait.subject()))) {
+            return Optional.empty();
+        }
+        String message = wanted.isEmpty()
+                ? "only the new store has " + trait.subject()
+                : (held.isEmpty() ? "the new store lacks " : "the stores differ in ") + trait.subject();
+        return Optional.ofNullable(wanted.isEmpty() ? trait.toTake() : trait.toGive())
+                .map(advice -> Blocker.of(
+                        trait.code(),
+                        message,
+                        advice.replace("{name}", next.name).replace("{value}", wanted.orElse(""))));
+    }
+
+    private boolean binds(String subject) {
+        return traits.containsKey(subject)
+                && Objects.requireNonNull(traits.get(subject)).binding();
+    }
+
+    private Optional<String> valueOf(@Nullable String subject) {
+        return Optional.ofNullable(subject).map(traits::get).map(Trait::value);
+    }
+}
