@@ -128,6 +128,9 @@ final class LinkSteps {
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         ends.drain(from);
+        if (from.equals(next)) {
+            new LoadCarrier(ends, dataset, attempt).carry();
+        }
         ViewRefreshes refreshes = new ViewRefreshes(ends);
         refreshes.repeatIn(List.of(to));
         // It has the slices still, if their handoff to the other end was called off before it began.
@@ -257,6 +260,9 @@ final class LinkSteps {
     private void detach() throws InterruptedException {
         Standing ofOld = old.installed(dataset, attempt);
         boolean drainFirst = LinkWork.move(dataset).drainFirst();
+        if (drainFirst && ofOld.valid() && !ofOld.alone()) {
+            new LoadCarrier(ends, dataset, attempt).carryIfAnsweredWithin(LAST_DRAIN);
+        }
         try (Fences.Hold held = drainFirst ? holdIfOpen(old, ofOld, everySlice()) : Fences.Hold.none(old.fences())) {
             if (drainFirst) {
                 // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.

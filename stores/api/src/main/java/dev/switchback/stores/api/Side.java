@@ -35,6 +35,11 @@ public interface Side {
     /** Present only if all that draws from the sequences changes hands at once, as with a whole database. */
     Optional<SequenceLoans> sequenceLoans();
 
+    /** Present only for a new store whose capture of writes can be turned off. */
+    default Optional<Loads> loads() {
+        return Optional.empty();
+    }
+
     /** For a group's new store: gives the old one's sequences the room that the design has denied them for no reason. */
     default void raiseLowBlocks() {}
 

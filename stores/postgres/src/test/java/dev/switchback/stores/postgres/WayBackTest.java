@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whatever is done to a table while it has an old one's name, a rollback ends and keeps it. */
 class WayBackTest {
     private static final String WIDEN = "ALTER TABLE orders ALTER id TYPE bigint";
+    private static final String SPLIT = "ALTER TABLE orders SPLIT (total) INTO totals";
     private static final String DEFINITIONS = """
             SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'orders'::regclass AND contype <> 'n'
             UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'orders'::regclass
@@ -81,6 +82,51 @@ class WayBackTest {
                 ALTER TABLE totals DISABLE TRIGGER USER; UPDATE totals SET total = 5; ALTER TABLE totals ENABLE TRIGGER USER""");
 
         assertThat(rig.rollBack().database.texts("SELECT total FROM orders")).containsOnly("5");
+    }
+
+    @Test
+    void soDoesItAfterARestoreFromADump() throws Exception {
+        rig.migrate(rig.draft(SPLIT)).database.alter(load("totals", "total = 5"));
+        rig.database.dumpFor("").restore();
+
+        assertThat(rig.reconnect().readmit().discard().database.texts("SELECT total FROM orders"))
+                .containsOnly("5");
+    }
+
+    @Test
+    void whereBothLayoutsWereLoadedARemovalKeepsTheNewOnesRows() throws SQLException {
+        rig.migrate(rig.draft(SPLIT))
+                .database
+                .alter(load("totals", "total = 5 WHERE id = 1") + load("orders", "note = 'late'"));
+
+        assertThat(rig.discard().database.texts("SELECT fields ->> 'total' FROM switchbackkept_things.rows"))
+                .containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadThatTheOldTableCannotHoldIsServedUntilItIsChanged(boolean restored) throws Exception {
+        rig.migrate(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"))
+                .database
+                .alter(load("orders", "total = id * 150000000::bigint"));
+        if (restored) {
+            rig.database.dumpFor("").restore();
+            rig.reconnect().readmit();
+        }
+
+        assertThatThrownBy(restored ? rig::discard : rig::rollBack)
+                .hasMessageContaining("1 record came past our triggers");
+        assertThat(rig.look().facts().routes())
+                .allMatch(route -> route.authority().equals(rig.mirror().layout()));
+
+        rig.database.write("UPDATE orders SET total = total / 150000000 WHERE id = 21");
+        assertThat(rig.upgrade().database.texts("SELECT total || ' ' || pg_typeof(total) FROM orders ORDER BY id"))
+                .containsExactly("150000000 integer", "1650000000 integer", "21 integer");
+    }
+
+    static String load(String table, String assignment) {
+        return "ALTER TABLE %s DISABLE TRIGGER USER; UPDATE %1$s SET %s; ALTER TABLE %1$s ENABLE TRIGGER USER;"
+                .formatted(table, assignment);
     }
 
     @Test

@@ -56,6 +56,7 @@ record PostgresRanges(DatasetShard datasetShard, int link) implements Ranges {
     @Override
     public void finishRound() {
         calls().run("finish_round(?)", link);
+        new PostgresLoads(datasetShard, link).forgetOnceCarried();
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Loads;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
@@ -196,6 +197,11 @@ public record PostgresSide(
     @Override
     public void warmTraffic(int sessions) {
         datasetShard.server().warming().traffic(datasetShard.server(), datasetShard.names(), link, sessions);
+    }
+
+    @Override
+    public Optional<Loads> loads() {
+        return move.isOld() ? Optional.empty() : Optional.of(new PostgresLoads(datasetShard, link));
     }
 
     @Override

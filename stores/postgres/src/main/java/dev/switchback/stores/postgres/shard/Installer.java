@@ -119,10 +119,7 @@ public final class Installer {
             installed = datasetShard.installed().orElseThrow();
         }
         Installed from = installed;
-        if (isOfThisMigration(installed)
-                && expansion != null
-                && expansion.handover() == null
-                && isRollingBack(installed)) {
+        if (isOfThisMigration(installed) && expansion != null && isRollingBack(installed)) {
             wayBack.carryRows(dataset, attempt);
         }
         if (expansion == null) {

@@ -165,7 +165,8 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 .getFirst();
         Uncarried uncarried = new Uncarried(session, datasetShard.names());
         if (expansion.swapped()
-                && (uncarried.hasRows() || !uncarried.definitions().isEmpty())) {
+                && (uncarried.rows() != Uncarried.Rows.NONE
+                        || !uncarried.definitions().isEmpty())) {
             throw new StoreException(
                     StoreException.Kind.CONTENDED, "contended", "the new tables have just been altered again", null);
         }

@@ -1,11 +1,14 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.codegen.capture.UntriggeredWrites;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What has reached only the new tables since they took the names. Every way back asks this, and asks again under its lock. */
@@ -41,8 +44,29 @@ record Uncarried(Session session, Names names) {
         return session.texts(names.template().render("shard/way_back#lost_names"));
     }
 
-    boolean hasRows() {
-        return session.isTrue(
-                UntriggeredWrites.withSides(names.template()).render("shard/way_back#has_uncarried_rows"));
+    /** What has become of the rows that went past our triggers. */
+    enum Rows {
+        NONE,
+        /** Both layouts have some. Once they are listed as differences, a removal keeps them. */
+        TO_COMPARE,
+        TO_REPAIR,
+        /** A repair has found that the old tables cannot hold some. */
+        REFUSED
+    }
+
+    Rows rows() {
+        return Rows.valueOf(
+                session.texts(UntriggeredWrites.withSides(names.template()).render("shard/way_back#uncarried_rows"))
+                        .getFirst());
+    }
+
+    Optional<Blocker> refusedRows() {
+        String flagged = "SELECT " + Flagged.query(names.state() + ".differences", "kind", "label");
+        return Json.MAPPER
+                .readValue(session.texts(flagged).getFirst(), Flagged.class)
+                .blocker(
+                        "differences",
+                        "came past our triggers, and cannot be held by the old layout",
+                        "change or delete those, and the rollback goes on");
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -15,10 +16,13 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +53,7 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
                     "give it that name again until the rollback has ended");
         });
         carryValues();
-        repair(orders, attempt);
+        Refusals.throwIfAny(repair(orders, attempt).stream().toList());
         try {
             try (Session session = datasetShard.server().background()) {
                 DeferredDrops.requireDrops(session, datasetShard.names());
@@ -68,12 +72,13 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     }
 
     /**
-     * For new tables that share no name, before their slices are handed back. A layout that someone has broken cannot be read,
-     * and must not bar the way out of it.
+     * Before the slices are handed back, or their reads would go back too. A layout that someone has broken cannot be read, and
+     * must not bar the way out of it.
      */
     void carryRows(DatasetOrders orders, LockAttempt attempt) {
+        Optional<Blocker> refused = Optional.empty();
         try {
-            repair(orders, attempt);
+            refused = repair(orders, attempt);
         } catch (StoreException | ProblemException e) {
             if (e instanceof StoreException failed
                     && failed.kind() != StoreException.Kind.FAILED
@@ -85,6 +90,7 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
                     orders.name(),
                     e.getMessage());
         }
+        Refusals.throwIfAny(refused.stream().toList());
     }
 
     private void amend(DatasetOrders orders, MigrationOrders migration, LockAttempt attempt) {
@@ -138,22 +144,54 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         }
     }
 
-    private void repair(DatasetOrders orders, LockAttempt attempt) {
-        if (!ask(Uncarried::hasRows)) {
-            return;
+    /** Gives the rows that the old tables cannot hold. */
+    private Optional<Blocker> repair(DatasetOrders orders, LockAttempt attempt) {
+        switch (ask(Uncarried::rows)) {
+            case NONE -> {
+                return Optional.empty();
+            }
+            case TO_COMPARE -> runRound(orders, attempt, null);
+            case TO_REPAIR -> runRound(orders, attempt, MigrationOrders.RepairSource.NEW);
+            case REFUSED -> {}
         }
+        if (ask(Uncarried::rows) == Uncarried.Rows.REFUSED) {
+            retryRefused(orders, attempt);
+        }
+        return switch (ask(Uncarried::rows)) {
+            case NONE -> Optional.empty();
+            case REFUSED -> ask(Uncarried::refusedRows);
+            case TO_COMPARE, TO_REPAIR ->
+                throw StoreException.notReady("what was loaded into the new tables has yet to reach the old ones");
+        };
+    }
+
+    private void retryRefused(DatasetOrders orders, LockAttempt attempt) {
+        Names names = datasetShard.names();
         try (Session session = datasetShard.server().background()) {
-            session.execute(datasetShard.names().template().render("shard/way_back#reopen_round"));
+            session.execute(names.template().render("shard/way_back#trust_waiting_tables"));
+            if (session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".mend_differences")) {
+                session.execute(names.template().fill("SELECT ${code}.mend_differences('NEW')"));
+                return;
+            }
+        }
+        // The functions of 0.5 can only repair everything.
+        runRound(orders, attempt, MigrationOrders.RepairSource.NEW);
+    }
+
+    private void runRound(DatasetOrders orders, LockAttempt attempt, MigrationOrders.@Nullable RepairSource source) {
+        try (Session session = datasetShard.server().background()) {
+            session.execute(datasetShard
+                    .names()
+                    .template()
+                    .with("source", Sql.literal(Objects.toString(source, "")))
+                    .render("shard/way_back#reopen_round"));
         }
         PostgresMirror mirror = new PostgresMirror(datasetShard);
-        mirror.beginRound(orders, attempt, MigrationOrders.RepairSource.NEW);
+        mirror.beginRound(orders, attempt, source);
         while (mirror.verify(RECORDS_AT_ONCE) != Mirror.NOTHING_FREE) {
             // The store keeps the progress.
         }
         mirror.finishRound();
-        if (ask(Uncarried::hasRows)) {
-            throw StoreException.notReady("what was loaded into the new tables has yet to reach the old ones");
-        }
     }
 
     private <T> T ask(Function<Uncarried, T> question) {

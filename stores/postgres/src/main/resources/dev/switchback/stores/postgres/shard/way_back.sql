@@ -22,19 +22,31 @@ SELECT r ->> 'table' FROM ${state}.state, jsonb_array_elements(expansion -> 'rep
 -- An amendment that the controllers do not know must not pass for their next one, which a shard takes only once.
 UPDATE ${code}.carried SET amendment = ${amendment} WHERE amendment > ${amendment};
 
--- name: has_uncarried_rows
--- Whether rows may have changed past our triggers in the new tables, and no repair has taken that to the old ones. If
--- the same is true of an old table that the application can still write, only the operator can say which is right.
-SELECT (SELECT in_new FROM (${sides}) sides)
-       AND NOT EXISTS (SELECT FROM jsonb_array_elements(expansion -> 'doomed') old
-                       WHERE old ->> 'table' IN (${unmirrored})
-                         AND NOT expansion -> 'replacements' @> jsonb_build_array(jsonb_build_object('table', old -> 'table')))
-       AND (repair, verified_round, verdict_fingerprint) IS DISTINCT FROM ('NEW', round, ${code}.fingerprint())
-FROM ${state}.state LEFT JOIN ${state}.mirror ON true
+-- name: uncarried_rows
+-- What is to be done about rows that may have changed past our triggers in the new tables. If the same has happened to
+-- an old table that the application can still write, only the operator can say which is right.
+WITH loaded AS MATERIALIZED (${loaded})
+SELECT CASE WHEN NOT (SELECT in_new FROM (${sides}) sides) THEN 'NONE'
+            WHEN EXISTS (SELECT FROM jsonb_array_elements(expansion -> 'doomed') old
+                         WHERE old ->> 'table' IN (TABLE loaded)
+                           AND NOT expansion -> 'replacements' @> jsonb_build_array(jsonb_build_object('table', old -> 'table')))
+              THEN CASE WHEN is_compared THEN 'NONE' ELSE 'TO_COMPARE' END
+            WHEN NOT is_compared OR repair IS DISTINCT FROM 'NEW' THEN 'TO_REPAIR'
+            WHEN EXISTS (TABLE loaded) AND EXISTS (TABLE ${state}.differences) THEN 'REFUSED'
+            ELSE 'NONE' END
+FROM ${state}.state LEFT JOIN ${state}.mirror ON true,
+     coalesce((verified_round, verdict_fingerprint) = (round, ${code}.fingerprint()), false) is_compared
 
 -- name: reopen_round
 UPDATE ${state}.mirror SET verified_round = round - 1, round_fingerprint = ''
-WHERE verified_round = round OR repair IS DISTINCT FROM 'NEW';
+WHERE verified_round = round OR repair IS DISTINCT FROM nullif(${source}, '');
+
+-- name: trust_waiting_tables
+-- A repair has overwritten them, so a write of a record that it could not mend undoes no load there.
+UPDATE ${state}.trigger_marks SET bypassed = false, mark = ${code}.capture_mark(to_regclass(relation))
+WHERE relation IN (TABLE ${code}.bypassed)
+  AND relation IN (SELECT r ->> 'staged' FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r
+                   WHERE (expansion #> '{handover, swapped}')::boolean);
 
 -- name: rename_columns
 -- What reads differently only for the new names is agreed. What differs under the earlier names too is still to be carried.

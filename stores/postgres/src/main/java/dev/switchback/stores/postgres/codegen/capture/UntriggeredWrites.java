@@ -11,7 +11,7 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Fills in bypasses.sql, which tells within one database which layout was written past our triggers. */
+/** Fills in bypasses.sql, which tells which layout was written past our triggers. */
 public record UntriggeredWrites(Blueprint blueprint) {
     private record Sides(boolean inOld, boolean inNew) {}
 
@@ -80,7 +80,8 @@ public record UntriggeredWrites(Blueprint blueprint) {
 
     /** The statements that create or replace our triggers, between those that tell this change from anyone else's. */
     public String around(String arming) {
-        List<String> watched = blueprint.migration() == null ? List.of() : blueprint.tableNames();
+        boolean isNewStore = blueprint.move() != null && !blueprint.move().isOld();
+        List<String> watched = blueprint.migration() != null || isNewStore ? blueprint.tableNames() : List.of();
         return String.join(
                 "\n",
                 withSides(blueprint.template()).render("codegen/capture/bypasses#before_arming"),
@@ -89,6 +90,9 @@ public record UntriggeredWrites(Blueprint blueprint) {
                 blueprint
                         .template()
                         .with("watched", Sql.textArray(watched))
+                        .with(
+                                "wasUnwatched",
+                                isNewStore ? blueprint.template().render("move/move_loads#was_unwatched") : "false")
                         .render("codegen/capture/bypasses#after_arming"),
                 "");
     }
@@ -97,7 +101,8 @@ public record UntriggeredWrites(Blueprint blueprint) {
     public static SqlTemplate withSides(SqlTemplate names) {
         SqlTemplate left = names.with("partitionHasLeft", names.render("codegen/capture/bypasses#partition_has_left"));
         SqlTemplate tables = left.with("unmirrored", left.render("codegen/capture/bypasses#unmirrored"));
-        return tables.with("sides", tables.render("codegen/capture/bypasses#sides"));
+        return tables.with("sides", tables.render("codegen/capture/bypasses#sides"))
+                .with("loaded", tables.render("codegen/capture/bypasses#loaded"));
     }
 
     /** After a round of verification. */

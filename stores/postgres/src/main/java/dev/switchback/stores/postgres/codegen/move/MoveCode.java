@@ -104,6 +104,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 new LateKeyCode(blueprint).functions(move),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(template())),
                 ranges(),
+                template().render("move/move_loads#functions"),
                 template()
                         .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))

@@ -169,6 +169,15 @@ END $switchback$;
 -- The tables whose rows may have changed in their own layout alone.
 SELECT relation FROM ${code}.bypassed UNION SELECT relation FROM ${state}.partition_marks p WHERE ${partitionHasLeft}
 
+-- name: loaded
+-- Of those, the ones that someone is known to have had a hand in. A restore from a dump gives every trigger another number, but keeps
+-- how it is enabled.
+SELECT relation FROM ${state}.trigger_marks m, ${code}.capture_mark(to_regclass(relation)) now
+WHERE relation IN (${unmirrored})
+  AND (bypassed OR split_part(mark, ' ', 1) = split_part(now, ' ', 1)
+       OR translate(mark, '0123456789', '') IS DISTINCT FROM translate(now, '0123456789', '')
+       OR EXISTS (SELECT FROM ${state}.partition_marks p WHERE (p.relation, p.mark) = (m.relation, 'left')))
+
 -- name: before_arming
 DO $switchback$ BEGIN
   IF to_regclass(${codeName} || '.bypassed') IS NOT NULL THEN
@@ -181,7 +190,7 @@ END $switchback$;
 DO $switchback$ BEGIN
   IF to_regclass(${codeName} || '.bypassed') IS NOT NULL THEN
     DELETE FROM ${state}.trigger_marks WHERE relation <> ALL (${watched});
-    INSERT INTO ${state}.trigger_marks SELECT name, ${code}.capture_mark(to_regclass(name)), false FROM unnest(${watched}) name
+    INSERT INTO ${state}.trigger_marks SELECT name, ${code}.capture_mark(to_regclass(name)), ${wasUnwatched} FROM unnest(${watched}) name
     ON CONFLICT (relation) DO UPDATE SET mark = excluded.mark;
   END IF;
   IF to_regproc(${codeName} || '.mark_new_partitions') IS NOT NULL THEN

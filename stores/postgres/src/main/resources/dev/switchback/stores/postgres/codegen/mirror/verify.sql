@@ -78,6 +78,21 @@ EXCEPTION WHEN ${dataErrors} THEN
   NULL; -- It stays as it was, and is reported as a difference.
 END $switchback$;
 
+-- Tries again what a repair has left, with no pass over the rest.
+CREATE FUNCTION ${code}.mend_differences(_source text) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key;
+BEGIN
+  IF ${code}.enter_mirror() THEN
+    PERFORM ${code}.enter();
+    FOR k IN SELECT * FROM (SELECT ${keyNames} FROM ${state}.differences ORDER BY random() LIMIT 500) some_of_them ORDER BY ${keyNames} LOOP
+      PERFORM ${code}.mend(k, _source) WHERE ${code}.diagnose(k) IS NOT NULL;
+      DELETE FROM ${state}.differences t WHERE ${versionMatches} AND ${code}.diagnose(k) IS NULL;
+    END LOOP;
+  END IF;
+END $switchback$;
+
 -- A round that is under way starts again if the tables or their triggers have changed, since its verdict would be void.
 CREATE FUNCTION ${code}.begin_round(_layout bigint, _round bigint, _repair text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column

@@ -1,0 +1,21 @@
+package dev.switchback.stores.api;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether a link's records may have changed in the new store with no write that we saw. */
+public interface Loads {
+    /**
+     * What the old store may lack.
+     *
+     * @param mark stands for the loads so far, in the store's own words
+     * @param after the key up to which the old store has been given them, if it has been given any
+     */
+    record Uncarried(String mark, @Nullable List<String> after) {}
+
+    Optional<Uncarried> uncarried();
+
+    /** The stores agree up to this key, or throughout if there is none. */
+    void noteCarried(Uncarried loads, @Nullable List<String> upto);
+}

@@ -1,0 +1,50 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A move's rollback first gives the old store what has reached only the new one. */
+class MoveWayBackTest {
+    private static final String STAFF = """
+            CREATE TABLE staff (id int PRIMARY KEY, pay int) PARTITION BY RANGE (id);
+            CREATE TABLE early PARTITION OF staff FOR VALUES FROM (0) TO (10);
+            CREATE TABLE late PARTITION OF staff DEFAULT;
+            INSERT INTO staff VALUES (1, 100), (2, 100), (11, 100);""";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupsLoadArrivesWhateverOrderItsKeysNeed(boolean removing) throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(
+                "CREATE TABLE staff (id int PRIMARY KEY, boss int REFERENCES staff); INSERT INTO staff VALUES (0), (1)")) {
+            rig.start().fill().cutOver().next.getFirst().alter("""
+                    BEGIN; ALTER TABLE staff DISABLE TRIGGER USER;
+                    INSERT INTO staff SELECT n, 600 FROM generate_series(2, 600) n; UPDATE staff SET boss = 600; DELETE FROM staff WHERE id = 0;
+                    ALTER TABLE staff ENABLE TRIGGER USER; COMMIT""");
+
+            (removing ? rig.beginDetach(true) : rig.beginHandoff(true)).awaitRoutes();
+
+            assertThat(rig.old.texts("SELECT boss FROM staff")).hasSize(600).containsOnly("600");
+        }
+    }
+
+    @Test
+    void aRecordThatTheOldStoreRefusesIsServedUntilItIsChanged() throws SQLException {
+        try (MoveRig rig = new MoveRig(STAFF, Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))) {
+            rig.start().fill().cutOver().old.alter("ALTER TABLE early ADD CHECK (pay < 150)");
+            rig.next.getFirst().alter(WayBackTest.load("early", "pay = 110 * id") + "DROP TABLE late");
+
+            rig.beginHandoff(true).awaitWaiting("the old store refuses 1 of the records");
+            try (HeldSession session = rig.begin("UPDATE staff SET pay = pay - 100 WHERE id = 2")) {
+                session.commit();
+            }
+
+            assertThat(rig.awaitRoutes().old.texts("SELECT pay FROM staff ORDER BY id"))
+                    .containsExactly("110", "120");
+        }
+    }
+}
