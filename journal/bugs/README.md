@@ -306,6 +306,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 
 ## Found in 6dc507c2 or later
 
+- [After an amendment, a partitioned table's foreign key barred cutover](amendment-listed-a-key-twice.md)
 - [A cancel was lost while a large parameter waited at the gate](cancel-lost-at-the-gate.md)
 - [A client could replace the port's seal](client-replaced-the-seal.md)
 - [Separate clients' writes shared a transaction, and triggers could tell](clients-shared-a-transaction-under-triggers.md)
@@ -313,6 +314,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [After cutover, the port acknowledged changes that a rollback lost](commit-with-one-copy-after-cutover.md)
 - [A disk from before a detach served without the writes since](disk-from-before-a-detach-served.md)
 - [A dropped foreign key went on deleting rows](dropped-key-still-cascades.md)
+- [A readmit waited for the port's readers, who waited for it](failed-deposit-passed-for-progress.md)
 - [A commit that both stores had was told to retry](forgotten-yes-told-as-no.md)
 - [A batch that was committed in part was said to have had no effect](half-done-batch-said-no-effect.md)
 - [A procedure that had committed was told that it had no effect](half-done-procedure-said-no-effect.md)
@@ -321,6 +323,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
 - [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)
+- [A mirror that had its foreign keys missed a swap of unique values](mirror-keys-refused-a-swap.md)
 - [A new, empty table with a cascading key failed deletes of its parent](new-empty-table-refused-deletes.md)
 - [A new shard drew ids that belong on another](new-shard-drew-others-ids.md)
 - [One lookup renumbered every type](one-lookup-renumbered-every-type.md)

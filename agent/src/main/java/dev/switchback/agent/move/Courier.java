@@ -174,6 +174,7 @@ public final class Courier {
             if (hasMetBulk && !taken.alone()) {
                 // Its last records have gone as an ordinary parcel.
                 hasMetBulk = false;
+                freight.forgetFailure();
                 landWholeDeposit();
             }
             takeDueNanos = System.nanoTime() + BETWEEN_TAKES.toNanos();
@@ -183,13 +184,21 @@ public final class Courier {
 
     private void carryBulk(Rounds<Outbox.Taken>.Round round) {
         hasMetBulk = true;
-        Parcel part = round.deliver(receiver::landDeposited);
-        if (part.size() == 0) {
-            freight.press();
-        } else {
+        Parcel part = round.deliver(this::landOrDeposit);
+        if (part.size() > 0) {
+            freight.forgetFailure();
             sender.clear(part);
             outboxVacuum.noteCleared(part.size());
         }
+    }
+
+    /** One delivery, or a store that refuses each deposit would seem to get on, and clients would wait for it. */
+    private Parcel landOrDeposit() {
+        Parcel part = receiver.landDeposited();
+        if (part.size() == 0) {
+            freight.press();
+        }
+        return part;
     }
 
     /** For whoever compares the stores: until then the new one may show only a part of a transaction. */

@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import org.jspecify.annotations.Nullable;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
@@ -17,6 +18,7 @@ final class Freight {
     private final Outbox receiver;
     private final Executor threads;
     private CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
+    private volatile @Nullable RuntimeException failure;
 
     Freight(Outbox sender, Outbox receiver, Executor threads) {
         this.sender = sender;
@@ -24,21 +26,32 @@ final class Freight {
         this.threads = threads;
     }
 
-    /** Begins one unless one is under way, and gives it a moment. Fails if the one before has. */
+    /** Begins one unless one is under way, and gives it a moment. Once one has failed, so does this, until one succeeds. */
     void press() {
         beginIfIdle();
         LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+        RuntimeException failed = failure;
+        if (failed != null) {
+            throw failed;
+        }
+    }
+
+    /** For when the backlog has gone another way, as by another agent's deposit. */
+    void forgetFailure() {
+        failure = null;
     }
 
     private synchronized void beginIfIdle() {
-        CompletableFuture<?> before = latest;
-        if (before.isDone()) {
-            latest = CompletableFuture.runAsync(() -> receiver.beginDeposit().ifPresent(this::fill), threads);
-            if (before.isCompletedExceptionally()) {
-                throw before.exceptionNow() instanceof StoreException failed
-                        ? failed
-                        : new IllegalStateException(before.exceptionNow());
-            }
+        if (latest.isDone()) {
+            latest = CompletableFuture.runAsync(this::deposit, threads);
+        }
+    }
+
+    private void deposit() {
+        try {
+            receiver.beginDeposit().ifPresent(this::fill);
+        } catch (RuntimeException e) {
+            failure = e;
         }
     }
 
@@ -46,6 +59,7 @@ final class Freight {
         try (deposit;
                 var _ = ByteBudget.FOR_COURIERS.enter()) {
             sender.fill(deposit);
+            forgetFailure();
         }
     }
 }

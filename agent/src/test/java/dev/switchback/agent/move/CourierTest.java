@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class CourierTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Parcel SOME = new Parcel(1, List.of());
+    private static final Parcel NONE = new Parcel(0, List.of());
     private static final Version VERSION = new Version(new Epoch(3), 1);
     private static final List<List<String>> KEY = List.of(List.of("7"));
 
@@ -126,6 +128,37 @@ class CourierTest {
     }
 
     @Test
+    void aRefusedDepositIsAnOutageAndNoProgress() throws InterruptedException {
+        var refused = StoreException.notReady("its fence is at another epoch");
+        var refusing = new Scripted() {
+            @Override
+            public Optional<Deposit> beginDeposit() {
+                throw refused;
+            }
+        };
+        Executor depositsInLine = work -> {
+            if (Thread.currentThread().isVirtual()) {
+                work.run();
+            } else {
+                Thread.startVirtualThread(work);
+            }
+        };
+        Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express);
+        var bulk = new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of());
+
+        var _ = stuck.settle(PATIENCE);
+        var progress = stuck.outage().progress();
+        for (int round = 0; round < 3; round++) {
+            expect("take []").complete(bulk);
+            expect("land deposited").complete(NONE);
+        }
+        var _ = expect("take []");
+
+        assertThat(stuck.trouble()).contains("leave-0: its fence is at another epoch");
+        assertThat(progress.getAsBoolean()).isFalse();
+    }
+
+    @Test
     void ownParcelsLandWithNoTakeAndAreClearedTogetherLater() throws InterruptedException {
         var first = write("7");
         var land = expect("land own 1");
@@ -209,7 +242,7 @@ class CourierTest {
         return new Outbox.Taken(Epoch.NONE, false, false, List.of(), more, SOME);
     }
 
-    private final class Scripted implements Outbox {
+    private class Scripted implements Outbox {
         private Object call(String name) {
             Call call = new Call(name, new CompletableFuture<>());
             calls.add(call);

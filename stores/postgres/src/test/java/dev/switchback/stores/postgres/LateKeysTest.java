@@ -184,4 +184,36 @@ class LateKeysTest {
             assertBothHave(rig, "SELECT id || mail FROM users", "1b", "2d", "3c");
         }
     }
+
+    @Test
+    void aMirrorThatHasThemTakesASwapOfUniqueValues() throws SQLException {
+        try (MoveRig rig = people().start().fill().cutOver();
+                Connection dump = rig.next.getFirst().connectApplication()) {
+            Database.execute(dump, "BEGIN; SELECT FROM people");
+
+            Rig.served(rig.rollBack().wrapped("""
+                    UPDATE people SET mail = 'x' WHERE id = 1; UPDATE people SET mail = 'a' WHERE id = 2;
+                    UPDATE people SET mail = 'b' WHERE id = 1"""));
+
+            assertBothHave(rig, "SELECT concat(id, mail, boss) FROM people", "1b", "2a", "3cb");
+        }
+    }
+
+    @Test
+    void aPartitionedTableGetsItsKeyOnceAfterAnAmendment() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE teams (id integer PRIMARY KEY);
+                CREATE TABLE games (id integer PRIMARY KEY, team integer REFERENCES teams) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF games FOR VALUES FROM (0) TO (10)""")) {
+            rig.start().fill().cutOver().rollBack().old.alter("""
+                    CREATE TABLE late PARTITION OF games FOR VALUES FROM (10) TO (20);
+                    CREATE TABLE fans (id integer PRIMARY KEY, team integer REFERENCES teams)""");
+
+            rig.amend().cutOver();
+
+            assertRefused(rig, "INSERT INTO games VALUES (15, 1)");
+            assertBothHave(rig, KEYS + " AND conparentid = 0", "games_team_fkey", "fans_team_fkey");
+            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0")).hasSize(2);
+        }
+    }
 }

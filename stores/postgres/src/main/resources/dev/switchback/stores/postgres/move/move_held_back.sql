@@ -5,8 +5,14 @@
 CREATE TABLE ${code}.held_back (${keyDefinition}, link integer NOT NULL, readmit bigint NOT NULL, epoch bigint NOT NULL, counter bigint NOT NULL, record text,
                                 clash boolean NOT NULL, PRIMARY KEY (${keyNames}));
 
+-- Whether a trigger could take a spare value in these tables for a real one. 16 is UPDATE.
+CREATE FUNCTION ${code}.hear_of_updates(_relations oid[]) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (_relations) AND NOT tgisinternal AND tgname !~ '^(0_)?switchback_'
+                   AND tgtype & 16 > 0 AND tgenabled <> 'D' AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
+$switchback$;
+
 -- Has rows give up their unique values for spare ones, as their writer must have done in between. It takes only columns that are to
--- change anyway, and that no foreign key refers to. 16 is UPDATE: no trigger may take a spare value for a real one.
+-- change anyway. A foreign key may carry a spare value only into the records being stored, which are read back.
 CREATE FUNCTION ${code}.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[]) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -14,8 +20,7 @@ DECLARE
   _cell record;
   _spare text;
 BEGIN
-  IF _members && ARRAY(SELECT ${code}.triggered_tables()) AND EXISTS (
-       SELECT FROM pg_trigger WHERE tgrelid = ANY (_members) AND NOT tgisinternal AND NOT starts_with(tgname, 'switchback_') AND tgtype & 16 > 0 AND tgenabled <> 'D') THEN
+  IF ${code}.hear_of_updates(_members) THEN
     RETURN;
   END IF;
   FOR _cell IN
@@ -23,12 +28,18 @@ BEGIN
       SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
       WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion)
         AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
-      EXCEPT SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint WHERE contype = 'f' AND confrelid = ANY (_members))
-    SELECT attname, nth FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
+      EXCEPT SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint
+      WHERE contype = 'f' AND confrelid = ANY (_members)
+        AND (coalesce(pg_partition_root(conrelid), conrelid) <> ALL (${tables}) OR ${code}.hear_of_updates(ARRAY[conrelid])))
+    SELECT attname, nth, attname IN (SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint
+                                     WHERE contype = 'f' AND confrelid = ANY (_members)) AS is_referred_to
+    FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
     WHERE (parse_ident(assignment, false))[1] = attname AND get_bit(_columns[nth], n::integer - 1) = 1
   LOOP
     FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
                                   'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
+      -- Its rows would not follow it back.
+      CONTINUE WHEN _spare = 'NULL' AND _cell.is_referred_to;
       BEGIN
         EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM unnest($1) r WHERE %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text',
                        _cell.attname, _table, _same_row) USING _rows[_cell.nth:_cell.nth];

@@ -7,6 +7,10 @@ CREATE TABLE ${code}.late_keys (place integer PRIMARY KEY, holder text, name tex
 INSERT INTO ${code}.late_keys
 SELECT place, key ->> 'table', (parse_ident(key ->> 'name'))[1], key ->> 'definition', (key ->> 'partitioned')::boolean
 FROM json_array_elements(${lateKeys}) WITH ORDINALITY listed(key, place);
+-- An amendment that adds a table repeats the design's list.
+DELETE FROM ${code}.late_keys again USING ${code}.late_keys first
+WHERE (again.holder, again.name) = (first.holder, first.name) AND again.place > first.place;
+
 DELETE FROM ${code}.late_keys part USING ${code}.late_keys whole, pg_partition_tree(to_regclass(whole.holder)) tree
 WHERE whole.by_leaves AND part.name = whole.name AND tree.relid = to_regclass(part.holder) AND tree.level > 0;
 

@@ -124,6 +124,8 @@ DECLARE
   _mapped boolean;
   _deletes numeric;
   _tied regclass[] := ${tablesOfKeys};
+  -- The keys would refuse _replace.
+  _parks boolean := NOT ${isOld} AND ${code}.holds_keys();
   _ignored text;
 BEGIN
   _tied := CASE WHEN ${code}.ties(_tied) <> '{}' THEN _tied END;
@@ -132,7 +134,7 @@ BEGIN
     _deletes := CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END;
   END IF;
   SET CONSTRAINTS ALL DEFERRED;
-  _ignored := set_config(${keysBeingPut}, _keys::text, true);
+  _ignored := concat(set_config(${keysBeingPut}, _keys::text, true), CASE WHEN _parks THEN set_config(${parking}, 'on', true) END);
   IF _mapped THEN
     _ignored := ${code}.store_mapped_steps(_steps, _tied);
   ELSIF _steps IS NOT NULL THEN
@@ -153,7 +155,7 @@ BEGIN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
-  _ignored := set_config(${keysBeingPut}, '', true);
+  _ignored := concat(set_config(${keysBeingPut}, '', true), CASE WHEN _parks THEN set_config(${parking}, '', true) END);
   _ignored := ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
 END $switchback$;
 

@@ -30,7 +30,7 @@ BEGIN
 END $switchback$;
 
 -- A unique rule is checked row by row, so a row must give a value up before another takes it. Going up and down the rows by turns
--- finds such an order for a shift in two passes. A swap has none, unless a readmit has its rows parked first (move_held_back.sql).
+-- finds such an order for a shift in two passes. A swap has none, unless its rows are parked first (move_held_back.sql).
 CREATE FUNCTION ${code}.update_in_some_order(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[], _identity text)
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
