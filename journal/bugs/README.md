@@ -330,8 +330,11 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [An UPDATE in pieces was taken for a setting](pieced-update-taken-for-a-setting.md)
 - [A prepared statement was another statement after a handoff](prepared-statement-changed-at-a-handoff.md)
 - [A function that only read ended its session at a handoff](reading-function-ended-its-session.md)
+- [A restored old store never took back many rows that refer to each other](readmit-stuck-on-mutual-keys.md)
 - [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
 - [A commit that was refused had notified](refused-commit-notified.md)
+- [In a reshard, a restore of the old store kept half of a transaction](restore-tore-a-transaction-across-links.md)
+- [A restored server opened one link before the others had their records back](restored-server-opened-one-link-early.md)
 - [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
 - [A rollback restored a rule that had changed under its name](rollback-restores-earlier-rule.md)
 - [A rollback brought back a dropped partition's rows](rollback-revives-dropped-partition.md)

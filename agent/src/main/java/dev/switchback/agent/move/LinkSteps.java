@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -193,6 +194,9 @@ final class LinkSteps {
             reconciler.dropAbandoned(detach);
             reconciler.settleUnfenced(orders.routes());
             ends.drain(old);
+            if (!contracting) {
+                reconciler.takeBackRiders(detach);
+            }
             reconciler.recallDeletes();
             compared = reconciler.compareContent(earlier -> !contracting || earlier.equals(next));
             reconciler.send(old);
@@ -209,6 +213,9 @@ final class LinkSteps {
         if (compared) {
             // Or the disk would still count as the earlier one once it has served.
             new LinkMarks(ends).mark();
+        }
+        if (!contracting) {
+            old.side().siblings().ifPresent(Siblings::requireAllReconciled);
         }
         // The mirror has time.
         new ViewRefreshes(ends).repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));

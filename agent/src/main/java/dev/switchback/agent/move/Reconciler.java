@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -44,6 +45,20 @@ final class Reconciler {
         if (detach != null) {
             new Arbiter(ends, epoch).dropAbandoned(detach, suspects.oldHolds(detach));
         }
+    }
+
+    /** Completes each transaction of which a restored old store is to get a part from another link. */
+    void takeBackRiders(@Nullable Epoch detach) {
+        Siblings old = ends.old().side().siblings().orElse(null);
+        if (old == null) {
+            return;
+        }
+        if (old.awaitsRiders()) {
+            ends.next().side().siblings().ifPresent(next -> next.forEachRiders(old::keepRiders));
+            old.noteAllRidersKept(epoch);
+        }
+        old.landRiders(epoch, suspects.lastInStep().max(detach == null ? Epoch.NONE : detach))
+                .ifPresent(reason -> notTakenBack = cannotTakeBack(reason));
     }
 
     /** Has the later disk's records win where the versions are equal, if the earlier disk is wanted. Says whether it compared any. */
@@ -124,9 +139,15 @@ final class Reconciler {
         }
     }
 
+    /** What was rejected may fit as a whole. The next pass then finds nothing lacking. */
     void requireAllTakenBack() {
-        if (notTakenBack != null) {
-            throw notTakenBack;
+        StoreException rejection = notTakenBack;
+        if (rejection != null) {
+            throw ends.old().side().siblings().flatMap(old -> old.storeHeldBack(epoch)).map(Reconciler::cannotTakeBack).orElse(rejection);
         }
+    }
+
+    private static StoreException cannotTakeBack(String reason) {
+        return new StoreException(StoreException.Kind.FAILED, StoreException.CANNOT_TAKE_BACK, reason, null);
     }
 }

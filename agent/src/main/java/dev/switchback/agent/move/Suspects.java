@@ -76,6 +76,11 @@ final class Suspects {
                 : Optional.of(ends.next()).filter(_ -> ofNew.isBefore(ofOld));
     }
 
+    /** The last readmit that either disk knows to have ended. */
+    Epoch lastInStep() {
+        return ofOld.last().max(ofNew.last());
+    }
+
     /** Whether the old store's disk is from this detach or later. */
     boolean oldHolds(Epoch detach) {
         return ofOld.last().isAfter(detach) || (ofOld.isBrokenOff() && !ofOld.isBefore(ofNew));

@@ -29,6 +29,11 @@ public interface Side {
 
     Journal journal();
 
+    /** Empty if nothing ties one record to another, or under an earlier release's functions. */
+    default Optional<Siblings> siblings() {
+        return Optional.empty();
+    }
+
     /** Present only if they move too, as with a whole database. */
     Optional<MaterializedViews> materializedViews();
 

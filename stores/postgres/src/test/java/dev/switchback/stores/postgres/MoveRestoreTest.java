@@ -120,6 +120,29 @@ class MoveRestoreTest {
         assertThat(rig.verify().faults()).isEmpty();
     }
 
+    /** Either table's rows are more than one call stores. */
+    @Test
+    void manyRowsThatReferToEachOtherAreTakenBack() throws SQLException {
+        rig.close();
+        rig = MoveRig.ofGroup("""
+                CREATE TABLE pages (id integer PRIMARY KEY, live integer NOT NULL, body text);
+                CREATE TABLE revisions (id integer PRIMARY KEY, page integer NOT NULL REFERENCES pages, body text);
+                ALTER TABLE pages ADD FOREIGN KEY (live) REFERENCES revisions""");
+        Database.Backup backup = rig.start().fill().backUp(rig.old);
+        for (int first = 0; first < 100; first += 5) {
+            rig.old.write("""
+                    WITH made AS (INSERT INTO pages SELECT i, i, repeat('x', 250000) FROM generate_series(%d, %<d + 4) i RETURNING *)
+                    INSERT INTO revisions TABLE made""".formatted(first));
+        }
+        rig.awaitEntries(0);
+
+        rig.restore(backup);
+
+        assertThat(rig.old.texts("SELECT id FROM pages")).hasSize(100);
+        assertThat(rig.old.texts("SELECT conname FROM pg_constraint WHERE contype = 'f' AND condeferrable")).isEmpty();
+        assertThat(rig.verify().faults()).isEmpty();
+    }
+
     @Test
     void aSwapWaitsWhileATriggerThatStaysWouldSeeASpareValue() throws SQLException {
         rig.old.alter("""

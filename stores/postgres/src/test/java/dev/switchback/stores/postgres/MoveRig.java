@@ -591,6 +591,13 @@ final class MoveRig implements AutoCloseable {
         awaitFacts(facts -> facts.mirror().faults().isEmpty());
     }
 
+    /** Returns once that link says so, or has opened at the last epoch. */
+    void awaitWaitingOf(int link, String words) {
+        await(report -> report.shard() != link
+                || String.valueOf(report.progress().waiting()).contains(words)
+                || (report.facts() != null && report.facts().routes().contains(new Route(epoch, authority))));
+    }
+
     void awaitWaiting(String words) {
         await(report -> String.valueOf(report.progress().waiting()).contains(words));
     }

@@ -40,7 +40,8 @@ public final class Parcels {
     /** The same as {@link #COLUMNS}, for {@link Session#queryWithin}. {@code besides} is a further text that comes with the parcel. */
     public static String columnsIfThereIsRoom(String besides) {
         return columns(ReplyLimit.ifThereIsRoom(
-                "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length(" + besides + "), 0))",
+                "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length((parcel).settled), 0)"
+ + " + coalesce(octet_length(" + besides + "), 0))",
                 "(parcel).size"));
     }
 

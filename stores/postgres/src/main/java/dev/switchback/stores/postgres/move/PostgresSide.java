@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Contents;
@@ -115,6 +116,11 @@ public record PostgresSide(
     @Override
     public Journal journal() {
         return new PostgresJournal(new LinkCalls(datasetShard, link));
+    }
+
+    @Override
+    public Optional<Siblings> siblings() {
+        return PostgresSiblings.of(new LinkCalls(datasetShard, link));
     }
 
     @Override

@@ -18,13 +18,38 @@ CREATE FUNCTION ${code}.deposited(_link integer) RETURNS pg_snapshot LANGUAGE sq
   SELECT deposited FROM ${code}.backlogs WHERE link = _link AND stamp = ${code}.stamp_of(_link)
 $switchback$;
 
+-- The other links' unsettled records, a parcelful at a time.
+CREATE FUNCTION ${code}.backlog_of_others(_link integer) RETURNS SETOF ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _keys ${code}.key[];
+  _fitting integer;
+BEGIN
+  FOR _keys IN
+    SELECT array_agg(key) FROM (
+      SELECT ROW(k.*)::${code}.key AS key, row_number() OVER () / 1000 AS page
+      FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link <> _link) k) paged GROUP BY page
+  LOOP
+    WHILE _keys <> '{}' LOOP
+      _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
+      RETURN NEXT _keys[:_fitting];
+      _keys := _keys[_fitting + 1:];
+    END LOOP;
+  END LOOP;
+END $switchback$;
+
 CREATE FUNCTION ${code}.open_backlog(_link integer, OUT stamp bigint, OUT snapshot pg_snapshot)
 LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _backlog refcursor := 'switchback_backlog';
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), ${code}.require_valid(_link);
-  OPEN _backlog SCROLL FOR SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames};
+  -- Each row counts as one record of the link's. So each parcelful of riders goes with one of those, which is sent again.
+  OPEN _backlog SCROLL FOR
+    WITH own AS (SELECT ROW(k.*)::${code}.key AS key
+                 FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames}) k)
+    SELECT key, NULL::${code}.key[] AS riders FROM own
+    UNION ALL
+    SELECT (SELECT key FROM own LIMIT 1), ${code}.backlog_of_others(_link) WHERE ${code}.spans_links(_link, '0');
   SELECT ${code}.stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
 END $switchback$;
 
@@ -34,13 +59,16 @@ LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _backlog refcursor := 'switchback_backlog';
   _keys ${code}.key[];
-  k ${code}.key;
+  _next record;
 BEGIN
   MOVE ABSOLUTE _after FROM _backlog;
   FOR _n IN 1 .. _limit LOOP
-    FETCH _backlog INTO k;
-    EXIT WHEN NOT FOUND;
-    _keys[_n] := k;
+    FETCH _backlog INTO _next;
+    EXIT WHEN NOT FOUND OR _next.riders IS NOT NULL AND _n > 1;
+    IF _next.riders IS NOT NULL THEN
+      RETURN ${code}.pack_with_riders(_link, _next.key || _next.riders, true);
+    END IF;
+    _keys[_n] := _next.key;
   END LOOP;
   RETURN CASE WHEN _keys IS NOT NULL
               THEN ${code}.pack(_link, _keys[:coalesce(${code}.parcelful(_keys), _limit)], NULL) END;

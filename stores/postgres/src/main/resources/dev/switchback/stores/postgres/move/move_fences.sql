@@ -76,7 +76,7 @@ BEGIN
   IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
-  -- The server's other links are in doubt from now too, since each may know of sequence values that this disk has forgotten.
+  -- The server's other links are in doubt from now too, since each may have records or sequence values that this disk lacks.
   UPDATE ${move}.links SET doubt = true WHERE link IN (SELECT link FROM ${move}.fences WHERE boot <> _boot);
   UPDATE ${move}.fences SET boot = _boot WHERE link = _link AND boot <> _boot;
   IF FOUND THEN
@@ -185,10 +185,9 @@ BEGIN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
   _fit := _fit AND (${isOld} OR ${code}.holds_every_record(_link));
-  -- An open slice needs the keys, which would refuse the records that another link is still sending, in any order.
-  IF _fit AND NOT ${isOld} AND _occasion <> 'HANDOFF' AND EXISTS (TABLE ${code}.late_keys)
-     AND EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> _link) THEN
-    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its foreign keys wait until every shard that it is linked with has been reconciled';
+  -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
+  IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys)) THEN
+    PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> _link;
   END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';

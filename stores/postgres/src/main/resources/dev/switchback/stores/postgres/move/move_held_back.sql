@@ -84,38 +84,119 @@ BEGIN
   RETURN true;
 END $switchback$;
 
--- Whether it has stored these rejected items. Of those that do not clash it keeps only as many as one call can store.
--- Most of them merely came before the record that they need, and land at the next pass.
+-- Held until the commit. Whoever finds them taken comes again.
+CREATE FUNCTION ${code}.lock_reconciling_links() RETURNS boolean LANGUAGE sql AS $switchback$
+  SELECT bool_and(pg_try_advisory_xact_lock(${linkLocks} + link)) IS TRUE FROM ${move}.links WHERE reconciling
+$switchback$;
+
+CREATE FUNCTION ${code}.prune_held_back() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  DELETE FROM ${code}.held_back k
+  WHERE NOT EXISTS (SELECT FROM ${move}.links l JOIN ${code}.valid_fences f USING (link)
+                    WHERE f.slice = ${sliceOfK} AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
+     OR EXISTS (SELECT FROM ${state}.versions t
+       WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
+END $switchback$;
+
+-- Keeps these rejected items, and says whether it has stored them. More than one call can store wait for store_all_held_back.
 CREATE FUNCTION ${code}.store_with_held_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[])
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _has_room boolean;
   _kept bigint;
   _clashing bigint;
 BEGIN
-  -- Held until the commit. Whoever finds it taken comes again.
-  IF NOT (SELECT bool_and(pg_try_advisory_xact_lock(${linkLocks} + link)) FROM ${move}.links WHERE reconciling) THEN
-    RETURN false;
-  END IF;
-  DELETE FROM ${code}.held_back k
-  WHERE (${keyOfK}) IN (SELECT (i.key).* FROM unnest(_items) i)
-     OR NOT EXISTS (SELECT FROM ${move}.links l JOIN ${code}.valid_fences f USING (link)
-                    WHERE f.slice = ${sliceOfK} AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
-     OR EXISTS (SELECT FROM ${state}.versions t
-       WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
-  SELECT count(*) < ${unitRecords} AND coalesce(sum(octet_length(record)), 0) < ${unitBytes} INTO _has_room FROM ${code}.held_back;
+  DELETE FROM ${code}.held_back
+  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${code}.held_back t WHERE ${versionMatches}) FROM (SELECT (key).* FROM unnest(_items)) k));
   WITH kept AS (
     INSERT INTO ${code}.held_back
     SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), ${move}.links l
-    WHERE l.link = _link AND l.reconciling AND (r.clash OR _has_room AND NOT i.unfit)
+    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+  IF _kept = 0 OR NOT ${code}.lock_reconciling_links() OR (
+    SELECT count(*) > ${unitRecords} OR sum(octet_length(record)) > ${unitBytes} FROM (TABLE ${code}.held_back LIMIT ${unitRecords} + 1) few)
+  THEN
+    RETURN false;
+  END IF;
+  PERFORM ${code}.prune_held_back();
   IF (CASE WHEN _clashing > 0 THEN ${code}.store_held_back(_link, false) END) THEN
     IF _clashing = _kept THEN
       RETURN _kept = cardinality(_items);
     END IF;
   END IF;
-  RETURN CASE WHEN _kept > 0 AND EXISTS (SELECT FROM ${code}.held_back WHERE NOT clash) THEN ${code}.store_held_back(_link, true) ELSE false END
+  RETURN CASE WHEN EXISTS (SELECT FROM ${code}.held_back WHERE NOT clash) THEN ${code}.store_held_back(_link, true) ELSE false END
      AND _kept = cardinality(_items);
+END $switchback$;
+
+-- As put, but it leaves the deferred rules to its caller.
+CREATE FUNCTION ${code}.store_part(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _items ${code}.item[];
+  _records ${code}.record[];
+BEGIN
+  _items := ARRAY(SELECT ROW(ROW(${keyOfK}), epoch, counter, ${code}.record_of(record), link, false)::${code}.item
+                  FROM unnest(_keys) k, LATERAL (SELECT link, epoch, counter, record FROM ${code}.held_back t WHERE ${versionMatches} OFFSET 0) held);
+  SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
+  PERFORM set_config(${keysBeingPut}, _keys::text, true), ${code}.store_watched(_keys, _records, false, 'never', ${tablesOfKeys});
+  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
+  PERFORM ${code}.note_changed(unit::integer, array_agg(key)) FROM unnest(_items) GROUP BY unit;
+END $switchback$;
+
+-- Stores them a parcelful at a time, and has the foreign keys checked at the end. A row can take a unique value only with the one that
+-- gives it up, and deletes cascade into each other, so those come last and together.
+CREATE FUNCTION ${code}.store_in_parts() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[];
+BEGIN
+  SET CONSTRAINTS ALL DEFERRED;
+  PERFORM set_config(${parking}, 'on', true);
+  FOR _keys IN
+    SELECT array_agg(key) FROM (
+      SELECT ROW(${keyNames})::${code}.key AS key, CASE WHEN record IS NOT NULL AND NOT clash
+        THEN sum(octet_length(record) + 1000) OVER (ROWS UNBOUNDED PRECEDING) / ${parcelBytes} END AS part
+      FROM ${code}.held_back) parted GROUP BY part ORDER BY part NULLS LAST
+  LOOP
+    PERFORM ${code}.store_part(_keys);
+  END LOOP;
+  PERFORM set_config(${parking}, '', true), set_config(${keysBeingPut}, '{}', true);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  DELETE FROM ${code}.held_back;
+END $switchback$;
+
+-- For the end of a pass: stores them all, however many, or says why not. If a key between the dataset's tables cannot wait for that, it
+-- is made deferrable meanwhile, which no other transaction sees.
+CREATE FUNCTION ${code}.store_all_held_back(_link integer, _epoch bigint) RETURNS text
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _altering text[] := '{}';
+  _context text;
+  _reason text;
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, array_fill(_epoch, ARRAY[${buckets}]));
+  PERFORM ${code}.lock_link(link) FROM (SELECT link FROM ${move}.links WHERE reconciling ORDER BY link) l;
+  PERFORM ${code}.prune_held_back();
+  LOOP
+    BEGIN
+      EXECUTE array_to_string(_altering || ''::text, ' DEFERRABLE;');
+      PERFORM ${code}.store_in_parts();
+      EXECUTE array_to_string(_altering || ''::text, ' NOT DEFERRABLE;');
+      RETURN NULL;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+      _reason := ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context);
+      IF _reason IS NULL THEN
+        RAISE;
+      END IF;
+      EXIT WHEN SQLSTATE <> '23503' OR _altering <> '{}';
+      _altering := ARRAY(
+        SELECT format('ALTER TABLE %s ALTER CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint
+        WHERE contype = 'f' AND NOT condeferrable AND conparentid = 0 AND conrelid = ANY (${tables}) AND confrelid = ANY (${tables}) ORDER BY conrelid);
+      EXIT WHEN _altering = '{}';
+    END;
+  END LOOP;
+  -- Of a few, the landing has named one.
+  RETURN (SELECT format('the old store has restarted, and cannot take back records that fit only together: %s', _reason)
+          FROM ${code}.held_back OFFSET 1000 LIMIT 1);
 END $switchback$;

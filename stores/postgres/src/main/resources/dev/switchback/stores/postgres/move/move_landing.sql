@@ -364,6 +364,9 @@ BEGIN
     END;
   END LOOP;
   _ignored := ${code}.note_reaches(_parcel);
+  IF starts_with(_parcel.settled, '(') THEN
+    PERFORM ${code}.keep_riders(_link, _parcel.settled::${code}.riders);
+  END IF;
   IF ${hasSequences} THEN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
   END IF;

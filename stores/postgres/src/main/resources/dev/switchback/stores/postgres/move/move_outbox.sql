@@ -8,7 +8,7 @@ CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, reco
 CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash boolean);
 CREATE TYPE ${code}.parcel AS (
   size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
-  -- Only an earlier release's functions fill this.
+  -- See move_riders.sql.
   settled text);
 
 -- Stores at different amendments would misread each other's records, so a parcel names its own after its stamps.
@@ -254,7 +254,7 @@ BEGIN
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more THEN
+  IF more OR _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest) THEN
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
@@ -264,9 +264,9 @@ BEGIN
                  THEN ARRAY(SELECT k.ordinality - 1 FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
                             WHERE ROW(${keyOfK})::${code}.key = ANY (_whole._held)) END;
     covered := _places[least(_fitting, _whole._taken) + 1] - 1;
-    _keys := _whole._keys;
-  END IF;
-  IF _keys <> '{}' THEN
+    more := more OR _whole._bulk OR _whole._taken < _fitting + cardinality(_keys);
+    parcel := CASE WHEN _whole._keys <> '{}' THEN ${code}.pack_with_riders(_link, _whole._keys, false) END;
+  ELSIF _keys <> '{}' THEN
     parcel := ${code}.pack(_link, _keys, NULL);
   END IF;
 END $switchback$;
@@ -385,7 +385,8 @@ END $switchback$;
   END IF;
 
 -- name: after_round
-    _ignored := concat(${code}.post(_keys, _atomic), CASE WHEN _mark IS NULL THEN ${code}.note_written_alone() END);
+    _ignored := concat(${code}.post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'),
+                       CASE WHEN _mark IS NULL THEN ${code}.note_written_alone() END);
 
 -- name: after_read
   RETURN QUERY

@@ -158,7 +158,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         IF current_setting('switchback.captured', true) = 'on' THEN
           _ignored := ${code}.keep_to_link(_link);
         END IF;
-        INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
+        INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter,
+          CASE WHEN current_setting('switchback.captured', true) = 'on' THEN pg_current_xact_id()::text::bigint ELSE 0 END)
         RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t
           WHERE t.link = _link AND ${versionMatches} AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN

@@ -8,10 +8,10 @@ WHERE link = ${link} AND readmit < ${epoch} AND ${boot} = (SELECT token FROM ${c
   AND NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ${link} AND epoch >= ${epoch})
 
 -- name: vouch
--- A restarted server with sequences opens no link while another is in doubt. The controllers have named this run for the link, so its
+-- A restarted server opens no link while another is in doubt. The controllers have named this run for the link, so its
 -- own doubt ends here, and it stays closed for now.
 DO $switchback$ BEGIN
-  IF cardinality(${code}.sequences()) = 0 OR EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ${link}) THEN
+  IF (SELECT count(*) FROM ${move}.links) = 1 OR EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ${link}) THEN
     RETURN;
   END IF;
   PERFORM ${code}.lock_fences(${waitMs});
@@ -26,7 +26,7 @@ END $switchback$
 DO $switchback$ BEGIN
   PERFORM ${code}.lock_fences(${waitMs});
   IF ${code}.record_run(${link}, ${epoch}, ${boot}) THEN
-    IF cardinality(${code}.sequences()) > 0 AND EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> ${link})
+    IF EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> ${link})
        AND NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ${link} AND authority) THEN
       RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
     END IF;

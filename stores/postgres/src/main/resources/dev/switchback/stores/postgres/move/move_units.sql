@@ -49,7 +49,7 @@ BEGIN
 END $switchback$;
 
 -- A record travels as its last writer left it, so transactions that share one are tied together. Gives those that are
--- tied to this record, and their records. There are no _keys if that is too much for one parcel.
+-- tied to this record, and their records in any link. There are no _keys if that is too much for one parcel, or has been forgotten.
 CREATE FUNCTION ${code}.tied_to(_link integer, _key ${code}.key, _deposited pg_snapshot, OUT _xids bigint[],
   OUT _keys ${code}.key[])
 LANGUAGE plpgsql STABLE AS $switchback$
@@ -67,13 +67,15 @@ BEGIN
     _fresh := ARRAY(
       SELECT ROW(${keyOfK})::${code}.key FROM unnest(_further) x(id),
         LATERAL (SELECT * FROM ${move}.outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
-      WHERE k.link = _link LIMIT ${tiedEntries} + 1);
+      LIMIT ${tiedEntries} + 1);
     _entries := _entries + cardinality(_fresh);
     EXIT WHEN _entries > ${tiedEntries};
     _fresh := ARRAY(SELECT unnest(_fresh) EXCEPT SELECT unnest(_keys));
     _keys := _keys || _fresh;
   END LOOP;
-  IF (CASE WHEN _entries > ${tiedEntries} THEN true WHEN cardinality(_keys) > 1
+  IF (CASE WHEN _entries > ${tiedEntries} THEN true
+           WHEN ${linksPerShard} > 1 AND EXISTS (SELECT FROM unnest(_keys) k JOIN ${code}.backlogs ON link = ${linkOfK} AND untied) THEN true
+           WHEN cardinality(_keys) > 1
            THEN ${code}.fitting(trim_array(_keys, 1), 2 * ${parcelBytes}) IS NOT NULL END) THEN
     _keys := NULL;
   END IF;
@@ -129,5 +131,5 @@ END $switchback$;
 
 -- name: writers
 -- The transactions that have an entry for the record k, and are in no deposit.
-SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0
+SELECT xid FROM ${move}.outbox t WHERE link = ${linkOfK} AND ${versionMatches} AND xid + 0 <> 0
   AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT ${tiedEntries} + 1

@@ -1,0 +1,37 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * What a link's readmit owes to the other links of its old shard, whose transactions and rules span them all. Each part of such a
+ * transaction takes the others along as <em>riders</em>, so that any new shard which has a part can give back the whole.
+ */
+public interface Siblings {
+
+    /** In the old store: whether it has restarted, and has yet to get this link's riders. */
+    boolean awaitsRiders();
+
+    /** In the new store: those that it keeps. */
+    void forEachRiders(Consumer<Parcel> action);
+
+    /** In the old store, as are all that follow. */
+    void keepRiders(Parcel riders);
+
+    void noteAllRidersKept(Epoch readmit);
+
+    /**
+     * Stores the records of this link that the others have brought, and that it lacks. It fails until all have brought theirs.
+     *
+     * @param since an epoch at which the link went on, with or without the earlier ones
+     * @return why the store rejects one, if it does
+     */
+    Optional<String> landRiders(Epoch readmit, Epoch since);
+
+    /** Stores as one all that the store has rejected in its links' readmits. Says why it cannot, if so. */
+    Optional<String> storeHeldBack(Epoch readmit);
+
+    /** Fails while any link may lack a record. */
+    void requireAllReconciled();
+}

@@ -1,0 +1,80 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Siblings;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Calls the functions of move_riders.sql and move_held_back.sql. */
+record PostgresSiblings(LinkCalls calls) implements Siblings {
+
+    private static final Session.Row<Optional<String>> REASON = row -> Optional.ofNullable(row.getString(1));
+
+    static Optional<Siblings> of(LinkCalls calls) {
+        try (Session session = calls.session()) {
+            return session.hasRelation(calls.datasetShard().names().code() + ".riders")
+                    ? Optional.of(new PostgresSiblings(calls))
+                    : Optional.empty();
+        }
+    }
+
+    @Override
+    public boolean awaitsRiders() {
+        return calls.ask("awaits_riders(?)", calls.link());
+    }
+
+    @Override
+    public void forEachRiders(Consumer<Parcel> action) {
+        List<String> after = List.of("");
+        while (after != null) {
+            Ranges.Chunk next = calls.chunk("riders_after(?, ?)", calls.link(), after.getFirst());
+            after = next.ends();
+            if (after != null) {
+                action.accept(next.parcel());
+            }
+        }
+    }
+
+    @Override
+    public void keepRiders(Parcel riders) {
+        calls.run("keep_riders(?, (" + Parcels.ARGUMENT + ").settled::${code}.riders)", calls.link(), riders);
+    }
+
+    @Override
+    public void noteAllRidersKept(Epoch readmit) {
+        calls.run("note_heard(?, ?)", calls.link(), readmit.value());
+    }
+
+    @Override
+    public Optional<String> landRiders(Epoch readmit, Epoch since) {
+        Optional<String> rejection = Optional.empty();
+        for (String digest : calls.call("SELECT ${code}.riders_due(?)", row -> row.getString(1), calls.link())) {
+            Optional<String> reason = calls.call(
+                            "SELECT ${code}.land_riders(?, ?, ?, ?)", REASON, calls.link(), readmit.value(), since.value(), digest)
+                    .getFirst();
+            rejection = rejection.or(() -> reason);
+        }
+        return rejection;
+    }
+
+    @Override
+    public Optional<String> storeHeldBack(Epoch readmit) {
+        // It takes as long as there are records, so its reply has no limit.
+        try (Session session = calls.datasetShard().server().background()) {
+            return session.query(
+                            calls.datasetShard().names().template().fill("SELECT ${code}.store_all_held_back(?, ?)"),
+                            REASON, calls.link(), readmit.value())
+                    .getFirst();
+        }
+    }
+
+    @Override
+    public void requireAllReconciled() {
+        calls.run("require_no_doubt()");
+    }
+}

@@ -1,0 +1,93 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An old shard that is being split in two is restored. Its transactions and its rules span both links. */
+class SplitRestoreTest {
+
+    private static final String ROWS = "SELECT count(*) || ' ' || sum(balance) FROM accounts";
+
+    private static MoveRig split(int accounts) throws SQLException {
+        MoveRig rig = new MoveRig("""
+                CREATE TABLE accounts (id integer PRIMARY KEY, balance integer, mail text UNIQUE);
+                INSERT INTO accounts SELECT i, 0 FROM generate_series(1, %d) i""".formatted(accounts), Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
+        return rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of())).fill();
+    }
+
+    private static boolean shows(Database store, String query, String row) {
+        try {
+            return store.texts(query).equals(List.of(row));
+        } catch (SQLException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** The larger one goes by a deposit. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 2400})
+    void aTransactionThatReachedOneNewShardComesBackWhole(int accounts) throws SQLException {
+        try (MoveRig rig = split(accounts)) {
+            Database.Backup backup = rig.backUp(rig.old);
+            Database.Backup untouched = rig.backUp(rig.next.getLast());
+            String half = accounts / 2 + " " + accounts / 2;
+            try (Connection jam = rig.next.getLast().connectOwner()) {
+                Database.execute(jam, Names.of(Fixtures.DATASET).template().fill("BEGIN; LOCK accounts, ${move}.deposits IN SHARE MODE"));
+                rig.old.write("UPDATE accounts SET balance = 1");
+                rig.awaitUntil(() -> shows(rig.next.getFirst(), ROWS, half));
+                rig.stopAgent();
+                backup.restore();
+            }
+            // A landing that was under way may have got through since.
+            untouched.restore();
+
+            rig.startAgent().readmit().awaitRoutes();
+
+            assertThat(rig.old.texts(ROWS)).containsExactly(accounts + " " + accounts);
+            assertThat(rig.next.getLast().texts(ROWS)).containsExactly(half);
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRiderBringsBackNothingThatWasWrittenOverOrDeletedSince() throws SQLException {
+        try (MoveRig rig = split(4)) {
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.write("UPDATE accounts SET balance = 1; INSERT INTO accounts VALUES (5, 1)");
+            rig.awaitEntries(0);
+            rig.old.write("UPDATE accounts SET balance = 10 WHERE id = 1; DELETE FROM accounts WHERE id IN (3, 5)");
+            rig.awaitEntries(0);
+
+            rig.sweep().restore(backup);
+
+            assertThat(rig.old.texts(ROWS)).containsExactly("3 12");
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noLinkOpensWhileAnotherHasYetToGiveBackItsRecords(boolean cutOver) throws SQLException {
+        try (MoveRig rig = cutOver ? split(4).cutOver() : split(4)) {
+            Database.Backup backup = rig.backUp(rig.old);
+            try (Connection jam = rig.next.getLast().connectOwner()) {
+                Database.execute(jam, Names.of(Fixtures.DATASET).template().fill("BEGIN; LOCK ${move}.journal"));
+                backup.restore();
+                rig.readmit().awaitWaitingOf(0, "every shard that it is linked with");
+
+                assertThat(rig.side(0, !cutOver).fences().read().orElseThrow().fences()).noneMatch(Standing.Fence::authority);
+            }
+            rig.awaitRoutes();
+        }
+    }
+}
