@@ -333,6 +333,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A restored old store never took back many rows that refer to each other](readmit-stuck-on-mutual-keys.md)
 - [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
 - [A commit that was refused had notified](refused-commit-notified.md)
+- [A dump that was restored by the database's owner, or with no rights, shut the port](restore-left-our-objects-to-another-role.md)
 - [In a reshard, a restore of the old store kept half of a transaction](restore-tore-a-transaction-across-links.md)
 - [A restored server opened one link before the others had their records back](restored-server-opened-one-link-early.md)
 - [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
@@ -353,5 +354,6 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A terminated statement ran again in the next store](terminated-statement-ran-again.md)
 - [After a handoff, a type's number led nowhere](type-number-led-nowhere.md)
 - [An unrelated table's key capped a group's sequence](unrelated-key-capped-a-sequence.md)
+- [An upgrade skipped a detached move, and stuck in a contract that 0.4 had begun](upgrade-skipped-a-store-that-served-alone.md)
 - [A variable named temp ended idle sessions at a restart](variable-named-temp-ended-sessions.md)
 - [Wide prepared statements filled the router](wide-statements-filled-the-router.md)

@@ -55,6 +55,7 @@ public final class LinkWork implements ShardOrLink {
     private volatile Duration tendInterval = Lookout.BETWEEN_GLANCES;
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
+    private volatile boolean outdatedAlone;
     private final boolean detached;
     private final DetachWitness witness;
     private final IntFunction<Fences> oldFencesOfLink;
@@ -149,7 +150,9 @@ public final class LinkWork implements ShardOrLink {
             return new Sighting(own.epoch(), Optional.empty(), true, null, null);
         }
         Standing ofOld = old.standing();
+        boolean servesOutdated = old.outdated() && ofOld != null && ofOld.valid() && ofOld.alone();
         if (stage(orders) == MigrationOrders.Stage.DETACHED) {
+            outdatedAlone = servesOutdated;
             boolean trusted =
                     own.boot() != null && ShardFacts.oldBootOf(own.boot()).equals(old.boot());
             Optional<Look> look = Optional.ofNullable(ofOld)
@@ -164,8 +167,10 @@ public final class LinkWork implements ShardOrLink {
                             ofOld != null && ofOld.suspended(),
                             () -> ends.next().side().look(orders, old.fingerprint()))
                     .flatMap(next -> joined(old, next));
+            outdatedAlone = servesOutdated && look.isEmpty();
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
+            outdatedAlone = servesOutdated;
             return new Sighting(
                     own.epoch(),
                     Optional.empty(),
@@ -299,7 +304,16 @@ public final class LinkWork implements ShardOrLink {
     }
 
     @Override
+    public boolean isOutdatedAlone() {
+        return outdatedAlone;
+    }
+
+    @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
+        if (detached || outdatedAlone) {
+            ends.old().side().upgradeAlone(orders, attempt);
+            return;
+        }
         // No write is acknowledged from one end's refit until the other's, so neither may have a table to scan by then.
         ends.both().forEach(end -> end.side().prepareRefit(orders, attempt));
         ends.both().forEach(end -> end.side().refit(orders, attempt));

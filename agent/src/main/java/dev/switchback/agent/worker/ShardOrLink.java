@@ -54,6 +54,11 @@ public interface ShardOrLink extends Sessions {
     /** During a migration, does what a look that is {@link Look#outdated} calls for. */
     void refit(DatasetOrders orders, LockAttempt attempt);
 
+    /** Whether the last look called for {@link #refit} though it saw no mirror. */
+    default boolean isOutdatedAlone() {
+        return false;
+    }
+
     Mirror mirror();
 
     Duration probe();

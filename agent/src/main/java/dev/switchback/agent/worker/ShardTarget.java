@@ -314,7 +314,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         }
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if (look != null && facts != null && look.outdated()) {
+        if ((look != null && facts != null && look.outdated()) || shard.isOutdatedAlone()) {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 worker.patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));

@@ -109,6 +109,9 @@ public interface Side {
     /** Takes in the orders' amendment, and replaces an earlier release's functions. Ends that differ in it exchange no records. */
     void refit(DatasetOrders orders, LockAttempt attempt);
 
+    /** In an old store that serves alone: replaces an earlier release's functions, which routers may need. */
+    default void upgradeAlone(DatasetOrders orders, LockAttempt attempt) {}
+
     /** Once both ends are refitted: posts a chunk of the records with values in added columns. False if none are left, or they must wait. */
     boolean carryValues(DatasetOrders orders);
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.LoneDump;
@@ -55,6 +56,34 @@ class DumpTest {
                     .singleElement()
                     .asString()
                     .contains("epochs");
+        }
+    }
+
+    /** The statements leave what pg_restore does with --no-owner and --no-acl, when the tables' owner runs it. */
+    @Test
+    void ourObjectsGetTheirOwnerAndTheirRightsBack() throws Exception {
+        try (MoveRig rig = new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            rig.old.alterAsSuperuser("""
+                    DO $$ BEGIN EXECUTE (SELECT string_agg(statement, ';') FROM (
+                      SELECT format('ALTER DATABASE %I OWNER TO clerk', current_database())
+                      UNION ALL
+                      SELECT format('ALTER SCHEMA %1$I OWNER TO clerk; REVOKE ALL ON SCHEMA %1$I FROM PUBLIC;'
+                                    'REVOKE ALL ON ALL TABLES IN SCHEMA %1$I FROM PUBLIC; GRANT ALL ON ALL ROUTINES IN SCHEMA %1$I TO PUBLIC', nspname)
+                      FROM pg_namespace WHERE nspname ~ '^switchback'
+                      UNION ALL
+                      SELECT format('ALTER TABLE %s OWNER TO clerk', oid::regclass) FROM pg_class
+                      WHERE relnamespace::regnamespace::text ~ '^switchback' AND relkind IN ('r', 'v')
+                      UNION ALL
+                      SELECT format('ALTER ROUTINE %s OWNER TO clerk', oid::regprocedure) FROM pg_proc
+                      WHERE pronamespace::regnamespace::text ~ '^switchback') s(statement)); END $$""");
+
+            rig.start().fill().old.write(Names.of(Fixtures.DATASET).template().fill("""
+                    DO $$ BEGIN EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', (${sql}.enter('main', 0)).admission::json ->> 'gate'); END $$;
+                    INSERT INTO jobs VALUES (1)"""));
+
+            assertThat(rig.old.texts("""
+                    SELECT proname FROM pg_proc
+                    WHERE prosecdef AND prorettype = 'trigger'::regtype AND has_function_privilege('public', oid, 'EXECUTE')""")).isEmpty();
         }
     }
 

@@ -59,13 +59,14 @@ public record DumpAndPublicationRights(Session session, Names names) {
     /** A condition: there is something to {@link #follow}. */
     public String behind() {
         SqlTemplate template = installed();
-        return "EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
-                .formatted(alterations(template), template.render("catalog/backups#grants"));
+        return "EXISTS (\n%s\n) OR EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
+                .formatted(alterations(template), template.render("catalog/backups#grants"), new RestoredObjects(session, template).due());
     }
 
     /** Catches up with later publications and rights, and with tables that an earlier release made. What is busy waits for the next look. */
     public void follow() {
         SqlTemplate template = installed();
+        new RestoredObjects(session, template).takeBack();
         for (Alteration alteration : dueAlterations(template)) {
             try {
                 session.execute("SELECT set_config('lock_timeout', '%s', true); %s"
@@ -86,7 +87,7 @@ public record DumpAndPublicationRights(Session session, Names names) {
     }
 
     private void fitNewTables(SqlTemplate template) {
-        runEach(template.render("catalog/backups#trigger_rights"));
+        runEach(template.with("which", "age(p.xmin) <= 0").render("catalog/backups#trigger_rights"));
         session.execute(Sql.lines(
                 dueAlterations(template).stream().filter(Alteration::isNew).toList(), Alteration::statement));
         runEach(template.render("catalog/backups#grants"));

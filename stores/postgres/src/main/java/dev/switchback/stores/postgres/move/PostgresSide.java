@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -299,6 +300,17 @@ public record PostgresSide(
             }
             return takeover.allowsSwap(swapping, move, attempt);
         });
+    }
+
+    @Override
+    public void upgradeAlone(DatasetOrders orders, LockAttempt attempt) {
+        boolean isDue;
+        try (Session session = datasetShard.server().brief()) {
+            isDue = CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease();
+        }
+        if (isDue) {
+            refit(orders, attempt);
+        }
     }
 
     DatasetShard peer() {

@@ -99,4 +99,4 @@ SELECT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE;', p.oid::regprocedure,
        || concat((SELECT string_agg(DISTINCT format('GRANT EXECUTE ON FUNCTION %s TO %s;', p.oid::regprocedure, relowner::regrole), '')
                   FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)))
 FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
-WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = ANY (${ourSchemas}) AND age(p.xmin) <= 0 AND p.prosecdef AND p.prorettype = 'trigger'::regtype
+WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = ANY (${ourSchemas}) AND ${which} AND p.prosecdef AND p.prorettype = 'trigger'::regtype

@@ -56,6 +56,13 @@ FROM ${state}.state s, unnest(s.tables) name,
      LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id) JOIN pg_class c ON c.oid = t.id
 WHERE pg_has_role(c.relowner, 'USAGE')
 
+-- name: let_owner_in
+-- While the drop waited, 0.4 took this right from the owner too. Only the transaction that drops the tables sees it again.
+DO $switchback$ BEGIN
+  EXECUTE (SELECT coalesce(string_agg(format('GRANT SELECT ON %s TO %s;', id, relowner::regrole), ''), '')
+           FROM (${tables}) going JOIN pg_class c ON c.oid = id WHERE NOT has_table_privilege(relowner, id, 'SELECT'));
+END $switchback$
+
 -- name: binding
 -- A restrictive policy would hide rows from us too, so the owner of such a table stays unbound.
 SELECT format('LOCK ONLY %1$s NOWAIT; CREATE POLICY switchback_moved ON %1$s TO %2$s USING (true);
