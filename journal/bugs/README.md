@@ -324,6 +324,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
 - [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)
 - [A mirror that had its foreign keys missed a swap of unique values](mirror-keys-refused-a-swap.md)
+- [A session that named the old store read a restored disk, and read ahead of the new store](named-old-store-read-too-early.md)
 - [A new, empty table with a cascading key failed deletes of its parent](new-empty-table-refused-deletes.md)
 - [A new shard drew ids that belong on another](new-shard-drew-others-ids.md)
 - [One lookup renumbered every type](one-lookup-renumbered-every-type.md)

@@ -44,6 +44,9 @@ final class LinkConfirmer implements Confirmer {
     private final boolean detached;
     private final boolean maySuspend;
 
+    /** The last epochs at which the old store was seen to have every slice. It keeps them until the epochs rise. */
+    private volatile List<Epoch> allOpenAt = List.of();
+
     LinkConfirmer(Ends ends, boolean detached, boolean maySuspend) {
         this.maySuspend = maySuspend;
         this.ends = ends;
@@ -165,7 +168,22 @@ final class LinkConfirmer implements Confirmer {
                 .anyMatch(epoch -> epoch.isAfter(Epoch.NONE) && hasRestarted(taken, epoch))) {
             return request.transaction() != 0 ? unknown(restarted()) : DataReply.failed(409, "stale_read", restarted());
         }
-        return SETTLED;
+        return isOfReader && !taken.alone() && !taken.epochs().equals(allOpenAt) ? outlastWhatWasRead(taken.epochs()) : SETTLED;
+    }
+
+    /** A session that names the old store reads it as a mirror too, and may then see a write that has yet to be committed. */
+    private DataReply outlastWhatWasRead(List<Epoch> epochs) {
+        List<Epoch> mirrored = ends.old().fences().mirrorEpochs();
+        if (!mirrored.isEmpty() && mirrored.stream().allMatch(Epoch.NONE::equals)) {
+            allOpenAt = epochs;
+            return SETTLED;
+        }
+        try {
+            return outlastHolders();
+        } catch (StoreException down) {
+            // It serves nothing until it has been given all that the old store has.
+            return SETTLED;
+        }
     }
 
     private boolean endsWithMirrorUp(CompletableFuture<?> round) throws InterruptedException, ExecutionException {

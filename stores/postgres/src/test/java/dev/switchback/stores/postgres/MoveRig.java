@@ -728,6 +728,17 @@ final class MoveRig implements AutoCloseable {
 
             Database.execute(connection, sql);
             connection.commit();
+            return settle(request);
+        }
+    }
+
+    /** As the port asks before it shows what a session has read in the old store. */
+    DataReply settleRead() {
+        return settle(new SettleRequest(
+                orders.name(), layout.id(), new SqlTicket.Part(0, Collections.nCopies(slicing.bucketsPerShard(), epoch)), 0, false));
+    }
+
+    private DataReply settle(SettleRequest request) {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             DataReply reply;
             do {
@@ -736,7 +747,6 @@ final class MoveRig implements AutoCloseable {
                     && problem.status() == 503
                     && deadline - System.nanoTime() > 0);
             return reply;
-        }
     }
 
     /** The rows of all the new shards, once the outboxes are empty. */

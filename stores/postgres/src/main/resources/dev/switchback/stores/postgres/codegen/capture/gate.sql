@@ -113,7 +113,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 SET plan_cache_mode = force_generic_plan AS $switchback$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links) OR ${code}.may_be_ahead(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled TO PUBLIC;
@@ -136,8 +136,24 @@ BEGIN
 END $switchback$;
 
 CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN false;
+CREATE FUNCTION ${code}.may_be_ahead(_links integer[]) RETURNS boolean RETURN false;
 
 -- name: in_a_move
+-- A session that names the old store reads it while it is closed, but not while its disk may lack writes.
+CREATE VIEW ${code}.readable_fences AS
+  SELECT * FROM ${code}.valid_fences WHERE authority OR NOT ${isOld} OR NOT EXISTS (SELECT FROM ${move}.links WHERE doubt);
+
+-- Whether the session has read tables that this store mirrors. It takes a write before the new store has committed that.
+CREATE FUNCTION ${code}.may_be_ahead(_links integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ANY (_links) AND NOT authority) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
+    SELECT FROM unnest(${code}.relations_of(ARRAY(SELECT to_regclass(unnest(tables)) FROM ${state}.state))) id
+    WHERE pg_stat_get_xact_numscans(id) > 0);
+END $switchback$;
+
 CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
 DECLARE
   -- Read first, as the gate is.
@@ -145,7 +161,7 @@ DECLARE
   _gaps bigint := 0;
   _pass_digest text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM ${code}.valid_fences) THEN
+  IF NOT EXISTS (SELECT FROM ${code}.readable_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
   IF NOT ${isOld} THEN
@@ -156,7 +172,7 @@ BEGIN
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
                               'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
-          FROM ${code}.valid_fences GROUP BY link) l);
+          FROM ${code}.readable_fences GROUP BY link) l);
 END $switchback$;
 
 -- It reads no view, which pg_dump forbids in its session.

@@ -1,0 +1,55 @@
+package dev.switchback.stores.postgres;
+
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** A session of the SQL port that names a move's old store reads it while it is closed. */
+class NamedStoreTest {
+
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
+
+    private static MoveRig moving() throws SQLException {
+        return new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY); CREATE TABLE staying ()", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}")).start().fill();
+    }
+
+    @Test
+    void butNotBeforeARestartedOneHasBeenCompared() throws SQLException {
+        try (MoveRig rig = moving()) {
+            String enter = NAMES.fill("SELECT admission FROM ${sql}.enter('main', 0)");
+            rig.stopAgent();
+            rig.forgetTheOldRun();
+            Fences fences = rig.side(true).fences();
+            Epoch epoch = fences.read().orElseThrow().highestEpoch().next();
+
+            fences.beginReadmit(epoch, "again", Rig.PATIENT);
+            assertThatThrownBy(() -> rig.old.texts(enter)).hasFieldOrPropertyWithValue("SQLState", "SB421");
+
+            fences.endReadmit(epoch, rig.side(false).fences().read().orElseThrow());
+            assertThat(rig.old.texts(enter).getFirst()).contains("\"open\": false");
+        }
+    }
+
+    @Test
+    void andIsShownAWriteOnlyOnceTheNewStoreHasIt() throws SQLException {
+        try (MoveRig rig = moving().cutOver();
+                Connection paused = rig.next.getFirst().connectApplication()) {
+            rig.begin(paused, "INSERT INTO jobs VALUES (1)").seal().land();
+            String mustWait = NAMES.fill("SELECT n || ' ' || ${sql}.unsettled('{0}') FROM (SELECT count(*) FROM %s) read(n)");
+
+            assertThat(rig.old.texts(mustWait.formatted("staying"))).containsExactly("0 false");
+            assertThat(rig.old.texts(mustWait.formatted("jobs"))).containsExactly("1 true");
+            Rig.served(rig.settleRead());
+
+            assertThat(rig.next.getFirst().texts("TABLE jobs")).containsExactly("1");
+        }
+    }
+}
