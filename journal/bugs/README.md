@@ -322,6 +322,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A trigger that wrote after ours made one step of two statements](late-trigger-joined-two-statements.md)
 - [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
+- [Materialized views went back after a restore, a detach or a failed refresh](materialized-views-went-back.md)
 - [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)
 - [A mirror that had its foreign keys missed a swap of unique values](mirror-keys-refused-a-swap.md)
 - [A session that named the old store read a restored disk, and read ahead of the new store](named-old-store-read-too-early.md)

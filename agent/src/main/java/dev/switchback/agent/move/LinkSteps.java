@@ -38,8 +38,10 @@ final class LinkSteps {
     private final ShardOrders orders;
     private final LockAttempt attempt;
     private final Runnable requireIndexesFollowed;
+    private final ViewRefreshes refreshes;
 
-    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt, Runnable requireIndexesFollowed) {
+    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt, Runnable requireIndexesFollowed, ViewRefreshes refreshes) {
+        this.refreshes = refreshes;
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.ends = ends;
         this.old = ends.old();
@@ -132,7 +134,6 @@ final class LinkSteps {
         if (from.equals(next)) {
             new LoadCarrier(ends, dataset, attempt).carry();
         }
-        ViewRefreshes refreshes = new ViewRefreshes(ends);
         refreshes.repeatIn(List.of(to));
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
@@ -208,6 +209,8 @@ final class LinkSteps {
                 reconciler.passOnHorizon(next);
             }
         }
+        // The mirror has time. A session that names the old store reads it as soon as the readmit has ended.
+        refreshes.repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
         if (compared) {
@@ -217,8 +220,6 @@ final class LinkSteps {
         if (!contracting) {
             old.side().siblings().ifPresent(Siblings::requireAllReconciled);
         }
-        // The mirror has time.
-        new ViewRefreshes(ends).repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));
         if (!isEmpty(owedTo(next, ofNew))) {
             next.fences().giveKeys(locks);
         }
@@ -277,7 +278,7 @@ final class LinkSteps {
             }
             if (orders.boot() != null) {
                 String boot = ShardFacts.oldBootOf(orders.boot());
-                new ViewRefreshes(ends)
+                refreshes
                         .recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
             }
         }
@@ -289,7 +290,7 @@ final class LinkSteps {
                 next.fences().close(everySlice(), attempt);
                 ends.drain(next);
                 passSequences(next, orders.epoch());
-                new ViewRefreshes(ends).passOnLastAges(orders.epoch());
+                refreshes.passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {
             LoggerFactory.getLogger(LinkSteps.class)

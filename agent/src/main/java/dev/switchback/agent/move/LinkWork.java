@@ -299,7 +299,7 @@ public final class LinkWork implements ShardOrLink {
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {
-            new LinkSteps(ends, orders, attempt, requireIndexesFollowed).run();
+            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes).run();
         }
     }
 
@@ -342,7 +342,9 @@ public final class LinkWork implements ShardOrLink {
         }
         if (detached) {
             witness.glance();
-            refreshes.recomputeIfDue();
+            if (facts != null && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE))) {
+                refreshes.recomputeIfDue();
+            }
             if (!sequencesGathered) {
                 gatherSequences(orders);
             }

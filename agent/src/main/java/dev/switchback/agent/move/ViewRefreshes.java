@@ -68,16 +68,16 @@ final class ViewRefreshes {
     }
 
     /** The old store opens at once. Only the readers of a view that may be behind wait for its refresh. */
-    void recomputeAfter(Runnable detach) {
+    synchronized void recomputeAfter(Runnable detach) {
         Optional<Doubtful> held = ends.old().side().materializedViews().map(MaterializedViews::holdDoubtful);
         try {
             detach.run();
         } finally {
-            held.ifPresent(views -> Thread.startVirtualThread(() -> runAndRest(views::recompute)));
+            held.ifPresent(views -> running = Thread.startVirtualThread(() -> runAndRest(views::recompute)));
         }
     }
 
-    private void ifDue(Runnable work) {
+    private synchronized void ifDue(Runnable work) {
         if ((running == null || !running.isAlive())
                 && System.nanoTime() - dueNanos >= 0
                 && ends.old().side().materializedViews().isPresent()) {

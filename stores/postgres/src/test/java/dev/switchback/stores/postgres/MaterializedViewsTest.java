@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.stores.api.MaterializedViews.Age;
@@ -89,6 +90,38 @@ class MaterializedViewsTest {
         assertThat(rig.old.texts(ALL).getFirst()).isIn(counts, "2 4 2");
     }
 
+    /** Its restore refreshes each view, which is not the refresh that it lacks. */
+    @Test
+    void soDoesOneThatIsRestoredFromADump() throws Exception {
+        Database.Backup dump = rig.old.dumpFor("");
+        addAndRefresh();
+        rig.awaitUntil(() -> shows(next, "2 4 1"));
+
+        rig.restore(dump);
+
+        assertThat(rig.old.texts("TABLE doubled")).containsExactly("4");
+    }
+
+    @Test
+    void aDetachShowsNoEarlierRowsBesideAReportAndFillsWhatMayHaveBeenFilled() throws SQLException {
+        rig.old.alter("REFRESH MATERIALIZED VIEW at_first WITH NO DATA");
+        refreshUnseen("SELECT");
+        next.alter("REFRESH MATERIALIZED VIEW at_first");
+
+        try (Connection report = rig.old.connectOwner()) {
+            Database.execute(report, "BEGIN; SELECT FROM total, doubled");
+            rig.beginDetach(false).startAgent().awaitRoutes();
+
+            for (String view : List.of("total", "doubled")) {
+                assertThatThrownBy(() -> rig.old.alter("SET LOCAL lock_timeout = 1; SELECT FROM " + view))
+                        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+            }
+        }
+
+        rig.awaitFacts(facts -> facts.move().alone());
+        assertThat(rig.old.texts(ALL)).containsExactly("2 4 2");
+    }
+
     @Test
     void aDetachDoesNotWaitForALongOne() throws SQLException {
         refreshUnseen("SELECT");
@@ -122,6 +155,7 @@ class MaterializedViewsTest {
         Rig.served(rig.wrapped("CALL recount(); UPDATE team SET note = 'no number'"));
 
         rig.awaitFault("view_not_refreshed");
+        assertThatThrownBy(() -> next.texts("TABLE summed")).hasMessageContaining("has not been populated");
         Rig.served(rig.wrapped("UPDATE team SET note = '5'"));
 
         rig.awaitUntil(() -> rig.faults().isEmpty());

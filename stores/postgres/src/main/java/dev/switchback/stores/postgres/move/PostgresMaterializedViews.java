@@ -39,7 +39,10 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
 
     private void repeat(Session session, Age own, Age other) {
         boolean concurrently = other.filled() && session.isTrue(query("may_refresh_concurrently"), own.name());
-        if (refresh(session, own.name(), concurrently, other.filled())) {
+        Optional<String> failure = refresh(session, own.name(), concurrently, other.filled());
+        if (failure.isPresent()) {
+            noteFailure(session, own.name(), failure.get(), true);
+        } else {
             session.texts(
                     query("note"),
                     Math.max(own.ofOld(), other.ofOld()),
@@ -48,21 +51,28 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
         }
     }
 
-    /** Rows that came since may fail its query. That must not keep both stores closed. */
-    private boolean refresh(Session session, String view, boolean concurrently, boolean filled) {
+    /** Rows that came since may fail its query. That must not keep both stores closed, so it only says why. */
+    Optional<String> refresh(Session session, String view, boolean concurrently, boolean filled) {
         session.execute(query("as_plain_sql") + "; SAVEPOINT refreshing");
         try {
             session.execute("REFRESH MATERIALIZED VIEW " + (concurrently ? "CONCURRENTLY " : "") + view
                     + (filled ? "" : " WITH NO DATA"));
-            return true;
+            return Optional.empty();
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
             session.execute("ROLLBACK TO refreshing");
-            session.texts(query("note_failure"), e.getMessage(), view);
-            return false;
+            return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** One that {@code isBehind} is emptied, so that its readers fail and are not shown earlier rows than they have seen. */
+    void noteFailure(Session session, String view, String why, boolean isBehind) {
+        if (isBehind) {
+            var _ = refresh(session, view, false, false);
+        }
+        session.texts(query("note_failure"), why, view);
     }
 
     @Override
@@ -91,36 +101,15 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
 
     @Override
     public Doubtful holdDoubtful() {
-        Session session = datasetShard.server().background();
-        try {
-            session.begin("").execute(query("begin_holding"));
-        } catch (StoreException e) {
-            session.close();
-            throw e;
-        }
-        return () -> {
-            try (session) {
-                return session.isTrue(query("is_detached")) && recompute(session);
-            }
-        };
+        return DoubtfulViews.hold(this);
     }
 
-    private boolean recompute(Session session) {
-        boolean all = true;
-        for (String view : session.texts(query("doubtful"))) {
-            // One that follows a failure may have read that view, and so stays in doubt.
-            all &= refresh(session, view, false, true);
-            if (all) {
-                session.texts(query("note_recomputed"), view);
-            }
-        }
-        session.commit("");
-        return all;
+    String query(String name) {
+        return template().render(QUERIES + name);
     }
 
-    private String query(String name) {
+    SqlTemplate template() {
         SqlTemplate template = datasetShard.names().template().with("isOld", isOld);
-        template = template.with("views", template.render(QUERIES + "views"));
-        return template.with("doubtful", template.render(QUERIES + "doubtful")).render(QUERIES + name);
+        return template.with("views", template.render(QUERIES + "views"));
     }
 }

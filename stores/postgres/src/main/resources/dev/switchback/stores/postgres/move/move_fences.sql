@@ -76,6 +76,7 @@ BEGIN
   IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
+  PERFORM ${code}.doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM ${move}.fences WHERE boot = _boot);
   -- The server's other links are in doubt from now too, since each may have records or sequence values that this disk lacks.
   UPDATE ${move}.links SET doubt = true WHERE link IN (SELECT link FROM ${move}.fences WHERE boot <> _boot);
   UPDATE ${move}.fences SET boot = _boot WHERE link = _link AND boot <> _boot;

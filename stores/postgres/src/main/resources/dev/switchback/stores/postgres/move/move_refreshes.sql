@@ -9,9 +9,20 @@ FROM pg_class WHERE relkind = 'm'
 -- The new store first filled each at some moment after the copy, which a refresh in the old store may have followed.
 INSERT INTO ${move}.refreshes AS r
 SELECT name, writer, ${isOld}::integer, 0 FROM (${views}) v
-WHERE (name, writer) NOT IN (SELECT name, writer FROM ${move}.refreshes) ORDER BY name
+WHERE (name, writer) NOT IN (SELECT name, writer FROM ${move}.refreshes) AND EXISTS (SELECT FROM ${code}.valid_fences) ORDER BY name
 ON CONFLICT (name) DO UPDATE
 SET writer = excluded.writer, of_old = r.of_old + ${isOld}::integer, of_new = r.of_new + (NOT ${isOld})::integer
+
+-- name: functions
+-- For a server's new run. A refresh that it has yet to count may be the application's last one, or a restore's, which read an
+-- earlier disk's rows. So each store is made to be behind the other.
+CREATE FUNCTION ${code}.doubt_refreshes(_epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.refreshes
+  SELECT name, v.writer, CASE WHEN ${isOld} THEN _epoch << 24 ELSE -1 END, CASE WHEN ${isOld} THEN -1 ELSE _epoch << 24 END
+  FROM (${views}) v LEFT JOIN ${move}.refreshes r USING (name) WHERE coalesce(r.writer <> v.writer, ${isOld})
+  ON CONFLICT (name) DO UPDATE SET writer = excluded.writer, of_old = excluded.of_old, of_new = excluded.of_new;
+END $switchback$;
 
 -- name: lock
 -- LOCK takes no materialized view. This keeps out another REFRESH, and no reader.
@@ -27,7 +38,8 @@ SELECT set_config('timezone', coalesce(${state}.zone(), 'UTC'), true)
 
 -- name: ages
 -- With a refresh that has yet to be counted.
-SELECT name, relispopulated AS filled, of_old + (${isOld} AND r.writer <> v.writer)::integer AS of_old,
+SELECT name, relispopulated OR failure IS NOT NULL AS filled,
+       of_old + (${isOld} AND r.writer <> v.writer)::integer AS of_old,
        of_new + (NOT ${isOld} AND r.writer <> v.writer)::integer AS of_new
 FROM (${views}) v JOIN ${move}.refreshes r USING (name) ORDER BY id
 
@@ -36,7 +48,7 @@ UPDATE ${move}.refreshes r SET writer = v.writer, of_old = ?, of_new = ?, failur
 FROM (${views}) v WHERE v.name = r.name AND r.name = ? RETURNING r.name
 
 -- name: note_failure
-UPDATE ${move}.refreshes SET failure = ? WHERE name = ? RETURNING name
+UPDATE ${move}.refreshes r SET failure = ?, writer = v.writer FROM (${views}) v WHERE v.name = r.name AND r.name = ? RETURNING r.name
 
 -- name: failures
 SELECT name || ': ' || failure FROM ${move}.refreshes JOIN (${views}) v USING (name) WHERE failure IS NOT NULL
@@ -48,38 +60,39 @@ UPDATE ${move}.refreshes SET unsure = false, missed = ? AND (of_old < ? OR of_ne
 WHERE name = ? AND unsure AND (SELECT max(epoch) FROM ${move}.fences) <= ? RETURNING name
 
 -- name: doubtful
--- Each comes after those that it reads. One that holds no rows fails its readers, and so misleads nobody.
+-- Each comes after those that it reads.
 WITH RECURSIVE reads(name, id, depth) AS (
-  SELECT name, id, 0 FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE missed OR unsure AND relispopulated
+  SELECT name, id, 0 FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE missed OR unsure
   UNION
   SELECT name, refobjid, depth + 1 FROM reads JOIN pg_rewrite w ON ev_class = id
   JOIN pg_depend ON (classid, objid, refclassid) = (w.tableoid, w.oid, 'pg_class'::regclass) AND refobjid <> id
   WHERE depth < 100)
 SELECT name FROM reads GROUP BY name ORDER BY max(depth), name
 
+-- name: doubt
+SELECT missed, relispopulated AS filled FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE name = ? AND (missed OR unsure)
+
 -- name: begin_holding
 -- An agent that falls silent must not keep the readers waiting.
-SET LOCAL idle_in_transaction_session_timeout = '10s';
-DO $switchback$
+SELECT pg_backend_pid() FROM set_config('idle_in_transaction_session_timeout', '10s', true) idle, set_config('lock_timeout', '0', true) waiting
+
+-- name: hold
+-- LOCK takes no materialized view, and this changes nothing. An event trigger must not hold up a detach.
 DECLARE
-  _statement text;
   _patience text := current_setting('lock_timeout');
 BEGIN
-  SET LOCAL lock_timeout = '100ms';
-  FOR _statement IN
-    -- LOCK takes no materialized view, and this changes nothing.
-    SELECT format('ALTER MATERIALIZED VIEW %s OWNER TO %s', name, relowner::regrole)
-    FROM (${doubtful}) d JOIN pg_class c ON c.oid = to_regclass(name)
-  LOOP
-    BEGIN
-      EXECUTE _statement;
-    EXCEPTION WHEN OTHERS THEN
-      -- Neither a reader nor an event trigger may hold up a detach.
-      NULL;
-    END;
-  END LOOP;
+  PERFORM set_config('lock_timeout', ${patience}, true);
+  EXECUTE (SELECT format('ALTER MATERIALIZED VIEW %s OWNER TO %s', oid::regclass, relowner::regrole) FROM pg_class WHERE oid = to_regclass(${view}));
   PERFORM set_config('lock_timeout', _patience, true);
-END $switchback$
+EXCEPTION WHEN OTHERS THEN
+  NULL;
+END
+
+-- name: has_asked_for
+SELECT EXISTS (SELECT FROM pg_locks WHERE pid = ? AND relation = to_regclass(?) AND mode = 'AccessExclusiveLock')
+
+-- name: leave_queue
+SELECT pg_cancel_backend(pid) FROM pg_locks WHERE pid = ? AND relation = to_regclass(?) AND NOT granted
 
 -- name: is_detached
 SELECT bool_and(alone) FROM ${move}.fences
