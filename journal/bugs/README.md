@@ -314,6 +314,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [After cutover, the port acknowledged changes that a rollback lost](commit-with-one-copy-after-cutover.md)
 - [A disk from before a detach served without the writes since](disk-from-before-a-detach-served.md)
 - [A dropped foreign key went on deleting rows](dropped-key-still-cascades.md)
+- [A step that kept waiting was not shown in `status`](endless-wait-was-not-shown.md)
 - [A readmit waited for the port's readers, who waited for it](failed-deposit-passed-for-progress.md)
 - [A commit that both stores had was told to retry](forgotten-yes-told-as-no.md)
 - [A batch that was committed in part was said to have had no effect](half-done-batch-said-no-effect.md)

@@ -57,6 +57,9 @@ public record PatientStep(
                     throw e;
                 }
                 Duration took = Duration.ofNanos(System.nanoTime() - tryBegan);
+                if (e.holders().isEmpty() && System.nanoTime() - began > LONGEST_INSISTENCE.toNanos()) {
+                    waiting.accept(Optional.of(Trouble.gettingNoFurther(e)));
+                }
                 Duration outlasted = outlast(e.holders(), began);
                 // One slow transaction says nothing of the next, but two in a row do.
                 patience = next(patience, number, took, outlasted, Collections.min(List.of(outlasted, lastOutlasted)));

@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
@@ -224,7 +225,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     private Optional<Blocker> inTheWayOfReadmit() {
         return applying.under(asked())
                 .filter(blocker ->
-                        orders.shards().get(index).readmit() && blocker.code().equals("held_up"));
+                        orders.shards().get(index).readmit() && List.of("held_up", StoreException.OTHER_LINKS).contains(blocker.code()));
     }
 
     @Override

@@ -25,6 +25,9 @@ public final class Trouble {
     /** Chunks give way to writers all the time. Only a run of them with no progress between is worth telling. */
     private static final int YIELDS_THAT_COUNT = 20;
 
+    /** About ten seconds. Most waits end sooner, and by themselves. */
+    private static final int WAITS_THAT_COUNT = 15;
+
     private static final Blocker CHUNK_HELD_UP =
             Blocker.of("held_up", "waiting for records that another transaction has locked", "let it end");
 
@@ -126,12 +129,7 @@ public final class Trouble {
                         failure instanceof StoreException store && store.code().equals(StoreException.WRONG_SHARD)
                                 ? "run: switchback readdress SHARD URL, or mend the name or pooler that the URL names"
                                 : "bring the server back; the work resumes by itself");
-            case CONTENDED, NOT_READY ->
-                failures >= FAILURES_THAT_COUNT
-                                && failure instanceof StoreException store
-                                && WAYS_ON.containsKey(store.code())
-                        ? Blocker.of(store.code(), message, WAYS_ON.get(store.code()))
-                        : blocker;
+            case CONTENDED, NOT_READY -> failure instanceof StoreException store ? waitingFor(store) : blocker;
             case REJECTED, FAILED -> failures < FAILURES_THAT_COUNT ? blocker : halt(failure, message);
         };
         if (next != null && !next.equals(blocker)) {
@@ -141,7 +139,26 @@ public final class Trouble {
         return failures;
     }
 
+    private @Nullable Blocker waitingFor(StoreException wait) {
+        String wayOn = WAYS_ON.get(wait.code());
+        if (wayOn != null && failures >= FAILURES_THAT_COUNT) {
+            return Blocker.of(wait.code(), String.valueOf(wait.getMessage()), wayOn);
+        }
+        return failures >= WAITS_THAT_COUNT ? gettingNoFurther(wait) : blocker;
+    }
+
+    static Blocker gettingNoFurther(StoreException wait) {
+        return Blocker.of(
+                "held_up",
+                "a step gets no further: " + wait.getMessage(),
+                "it is tried again; see that every store, agent and controller is up, and end any long transaction there");
+    }
+
     private static Blocker halt(RuntimeException failure, String message) {
+        if (failure instanceof StoreException store && store.code().equals(StoreException.CANNOT_TAKE_BACK)) {
+            // No rollback is possible until it has.
+            return Blocker.of("step_failed", message, "mend what rejects it in the old store; see docs/move-recovery.md");
+        }
         return failure instanceof ProblemException refused
                         && AliasCodes.ALL.contains(refused.problem().code())
                 ? refused.problem().blockers().getFirst()

@@ -33,6 +33,21 @@ class TroubleTest {
                 .doesNotContain("salary");
     }
 
+    @Test
+    void anyWaitThatDoesNotEndIsTold() {
+        for (int tries = 0; tries < 15; tries++) {
+            assertThat(trouble.under("orders")).isEmpty();
+            // That spares the pause.
+            Thread.currentThread().interrupt();
+            assertThatThrownBy(() -> trouble.watch("orders", () -> {
+                        throw StoreException.notReady("it has a commit that does not end");
+                    }))
+                    .isInstanceOf(InterruptedException.class);
+        }
+
+        assertThat(trouble.under("orders").orElseThrow().message()).contains("a commit that does not end");
+    }
+
     private String failWith(StoreException.Kind kind) throws InterruptedException {
         trouble.watch("orders", () -> {
             throw new StoreException(kind, "code", "it failed", null);
