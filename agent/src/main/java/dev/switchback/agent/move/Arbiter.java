@@ -22,9 +22,8 @@ record Arbiter(Ends ends, Epoch epoch) {
 
     /** An earlier disk stays closed until it has the amended definitions. It may have a partition that is gone, or lack a rule. */
     void requireOneAmendment() {
-        if (ends.old().side().journal().disputes().amendment()
-                != ends.next().side().journal().disputes().amendment()) {
-            throw StoreException.notReady("one of the stores has yet to take in an amendment");
+        if (ends.old().amendment() != ends.next().amendment()) {
+            throw StoreException.notReady(Ends.BETWEEN_AMENDMENTS);
         }
     }
 

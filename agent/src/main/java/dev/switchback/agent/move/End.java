@@ -31,4 +31,8 @@ public record End(
                     .orElseThrow(() -> StoreException.notReady(name + " holds the dataset outside this move"));
         });
     }
+
+    int amendment() {
+        return side.journal().disputes().amendment();
+    }
 }

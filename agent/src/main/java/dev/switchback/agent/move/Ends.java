@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Ends(int link, End old, End next, Courier courier, Commit commit, Resolver resolver, Distance distance) {
 
+    static final String BETWEEN_AMENDMENTS = "one of the stores has yet to take in an amendment";
+
     /** Longer than the new store lets a paused holder keep its transaction. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 

@@ -131,7 +131,22 @@ final class LinkConfirmer implements Confirmer {
             boolean inStep = IntStream.range(0, mirrored.size())
                     .allMatch(bucket -> mirrored.get(bucket).equals(Epoch.NONE)
                             || Commit.vouches(drained, bucket, mirrored.get(bucket)));
-            return inStep ? Optional.empty() : Optional.of(READ_AGAIN);
+            return inStep ? refusalBetweenAmendments() : Optional.of(READ_AGAIN);
+        } catch (StoreException e) {
+            return Optional.of(mirrorUnavailable(e.about(ends.next().name()).getMessage()));
+        }
+    }
+
+    /**
+     * An amendment may raise every version, so a page must not come from a store that has had more or fewer than the one which answers
+     * by key. It is asked before the page is read, and after. It blocks.
+     */
+    Optional<DataReply> refusalBetweenAmendments() {
+        int ofOld = ends.old().amendment();
+        try {
+            return ofOld == ends.next().amendment()
+                    ? Optional.empty()
+                    : Optional.of(DataReply.failed(503, "shard_not_ready", Ends.BETWEEN_AMENDMENTS));
         } catch (StoreException e) {
             return Optional.of(mirrorUnavailable(e.about(ends.next().name()).getMessage()));
         }

@@ -69,8 +69,15 @@ public final class LinkTraffic implements Serving {
     @Override
     public CompletableFuture<DataReply> list(DatasetOrders orders, ListRequest request) {
         boolean contracting = LinkWork.stage(orders) == MigrationOrders.Stage.CONTRACTING;
-        return Objects.requireNonNull(traffic.get((contracting ? ends.next() : ends.old()).layout()))
-                .list(request);
+        Traffic listing = Objects.requireNonNull(traffic.get((contracting ? ends.next() : ends.old()).layout()));
+        if (contracting
+                || orders.shards().get(ends.link()).routes().stream()
+                        .allMatch(route -> route.authority().equals(ends.old().layout()))) {
+            return listing.list(request);
+        }
+        return apart(() -> ofOld.refusalBetweenAmendments().orElseGet(() -> new DataReply.Served(List.of())))
+                .thenCompose(reply ->
+                        reply instanceof DataReply.Served ? listing.list(request) : CompletableFuture.completedFuture(reply));
     }
 
     @Override

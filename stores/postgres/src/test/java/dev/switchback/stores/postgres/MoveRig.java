@@ -647,8 +647,12 @@ final class MoveRig implements AutoCloseable {
 
     /** One reply. */
     List<RecordResult> page(int shard, List<String> after) {
+        return Rig.served(list(shard, after));
+    }
+
+    DataReply list(int shard, List<String> after) {
         List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);
-        return Rig.served(agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt)));
+        return agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt));
     }
 
     Operation operation(Operation.Kind kind, List<String> key, String body) {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.data.DataReply;
 import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,7 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
-/** A session of the SQL port that names a move's old store reads it while it is closed. */
+/** A session of the SQL port that names a move's old store reads it while it is closed. So does a list. */
 class NamedStoreTest {
 
     private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
@@ -35,6 +36,18 @@ class NamedStoreTest {
 
             fences.endReadmit(epoch, rig.side(false).fences().read().orElseThrow());
             assertThat(rig.old.texts(enter).getFirst()).contains("\"open\": false");
+        }
+    }
+
+    @Test
+    void aListWaitsWhileOnlyOneStoreHasAnAmendment() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE jobs ADD note text");
+            rig.inspectAmendment();
+                rig.refit(true);
+
+                assertThat(rig.list(0, null)).isInstanceOf(DataReply.Failed.class).asString().contains("amendment");
+            assertThat(rig.verify().records()).isEmpty();
         }
     }
 

@@ -17,7 +17,7 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
 
     @Override
     public int amendment() {
-        try (Session session = calls.session()) {
+        try (Session session = calls.datasetShard().server().asking()) {
             return CodeVersion.read(session, calls.datasetShard().names()).amendment();
         }
     }
