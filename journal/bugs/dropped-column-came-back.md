@@ -20,8 +20,11 @@ Only the last was built.
 
 A store leaves out returned values whose origin it has dropped. An amendment lists every shard's dropped columns, for the store that takes values up.
 
-## Limit
-A dump forgets dropped columns. If a store is restored from one between the drop and `amend`, its column counts as lost to that restore.
+## Dumps
+A dump's catalog forgets dropped columns, so after its restore the column counted as lost to that. Each look now notes their origins in a table, which the dump has.
+That costs a scan of the tables' columns in each look. `AddedValuesTest.norAfterADumpWhichForgetsTheDrop` failed without it.
+
+Left: a dump from before the look that follows the drop, if the column is gone in it or is dropped after its restore. The restored table has other numbers, so nothing ties the drop to the kept values.
 
 ## Test
 `AddedValuesTest.aDroppedColumnsValuesReachNoNamesakeAtAmend` and the one after it. All five cases failed before.

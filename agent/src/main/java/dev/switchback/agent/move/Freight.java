@@ -1,14 +1,13 @@
 package dev.switchback.agent.move;
 
-import org.jspecify.annotations.Nullable;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a backlog's {@link Deposit} beside the courier's rounds, which go on with the records that are no part of it. */
 final class Freight {

@@ -183,7 +183,9 @@ final class LinkConfirmer implements Confirmer {
                 .anyMatch(epoch -> epoch.isAfter(Epoch.NONE) && hasRestarted(taken, epoch))) {
             return request.transaction() != 0 ? unknown(restarted()) : DataReply.failed(409, "stale_read", restarted());
         }
-        return isOfReader && !taken.alone() && !taken.epochs().equals(allOpenAt) ? outlastWhatWasRead(taken.epochs()) : SETTLED;
+        return isOfReader && !taken.alone() && !taken.epochs().equals(allOpenAt)
+                ? outlastWhatWasRead(taken.epochs())
+                : SETTLED;
     }
 
     /** A session that names the old store reads it as a mirror too, and may then see a write that has yet to be committed. */

@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -9,6 +8,7 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -40,7 +40,12 @@ final class LinkSteps {
     private final Runnable requireIndexesFollowed;
     private final ViewRefreshes refreshes;
 
-    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt, Runnable requireIndexesFollowed, ViewRefreshes refreshes) {
+    LinkSteps(
+            Ends ends,
+            DatasetOrders dataset,
+            LockAttempt attempt,
+            Runnable requireIndexesFollowed,
+            ViewRefreshes refreshes) {
         this.refreshes = refreshes;
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.ends = ends;
@@ -278,8 +283,7 @@ final class LinkSteps {
             }
             if (orders.boot() != null) {
                 String boot = ShardFacts.oldBootOf(orders.boot());
-                refreshes
-                        .recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
+                refreshes.recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
             }
         }
     }

@@ -76,8 +76,9 @@ public final class LinkTraffic implements Serving {
             return listing.list(request);
         }
         return apart(() -> ofOld.refusalBetweenAmendments().orElseGet(() -> new DataReply.Served(List.of())))
-                .thenCompose(reply ->
-                        reply instanceof DataReply.Served ? listing.list(request) : CompletableFuture.completedFuture(reply));
+                .thenCompose(reply -> reply instanceof DataReply.Served
+                        ? listing.list(request)
+                        : CompletableFuture.completedFuture(reply));
     }
 
     @Override

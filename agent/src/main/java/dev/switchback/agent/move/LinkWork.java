@@ -342,7 +342,8 @@ public final class LinkWork implements ShardOrLink {
         }
         if (detached) {
             witness.glance();
-            if (facts != null && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE))) {
+            if (facts != null
+                    && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE))) {
                 refreshes.recomputeIfDue();
             }
             if (!sequencesGathered) {

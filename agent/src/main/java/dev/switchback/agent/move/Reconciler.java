@@ -1,12 +1,12 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Optional;
@@ -143,7 +143,12 @@ final class Reconciler {
     void requireAllTakenBack() {
         StoreException rejection = notTakenBack;
         if (rejection != null) {
-            throw ends.old().side().siblings().flatMap(old -> old.storeHeldBack(epoch)).map(Reconciler::cannotTakeBack).orElse(rejection);
+            throw ends.old()
+                    .side()
+                    .siblings()
+                    .flatMap(old -> old.storeHeldBack(epoch))
+                    .map(Reconciler::cannotTakeBack)
+                    .orElse(rejection);
         }
     }
 

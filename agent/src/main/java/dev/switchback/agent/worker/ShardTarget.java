@@ -1,6 +1,5 @@
 package dev.switchback.agent.worker;
 
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
@@ -17,6 +16,7 @@ import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Sessions;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
 import java.util.List;
@@ -224,8 +224,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     /** Until the readmit ends the stores refuse each other's records, which would hide what holds it up. */
     private Optional<Blocker> inTheWayOfReadmit() {
         return applying.under(asked())
-                .filter(blocker ->
-                        orders.shards().get(index).readmit() && List.of("held_up", StoreException.OTHER_LINKS).contains(blocker.code()));
+                .filter(blocker -> orders.shards().get(index).readmit()
+                        && List.of("held_up", StoreException.OTHER_LINKS).contains(blocker.code()));
     }
 
     @Override

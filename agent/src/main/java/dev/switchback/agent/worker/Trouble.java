@@ -157,7 +157,8 @@ public final class Trouble {
     private static Blocker halt(RuntimeException failure, String message) {
         if (failure instanceof StoreException store && store.code().equals(StoreException.CANNOT_TAKE_BACK)) {
             // No rollback is possible until it has.
-            return Blocker.of("step_failed", message, "mend what rejects it in the old store; see docs/move-recovery.md");
+            return Blocker.of(
+                    "step_failed", message, "mend what rejects it in the old store; see docs/move-recovery.md");
         }
         return failure instanceof ProblemException refused
                         && AliasCodes.ALL.contains(refused.problem().code())

@@ -257,6 +257,20 @@ class AddedValuesTest {
     }
 
     @Test
+    void norAfterADumpWhichForgetsTheDrop() throws Exception {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            rig.old.alter("ALTER TABLE boxes DROP colour");
+            rig.verify().restore(rig.old.dumpFor("")).verify().cutOver();
+
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
+
+            assertThat(rig.amend().records().toString()).contains("colour").doesNotContain("red");
+        }
+    }
+
+    @Test
     void norAtARestoreWhileThoseOfAnotherColumnComeBack() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter("ALTER TABLE boxes ADD colour text, ADD shade text");

@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.LoneDump;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.postgres.Migrating.Way;
 import dev.switchback.stores.postgres.sql.Names;
@@ -62,7 +62,8 @@ class DumpTest {
     /** The statements leave what pg_restore does with --no-owner and --no-acl, when the tables' owner runs it. */
     @Test
     void ourObjectsGetTheirOwnerAndTheirRightsBack() throws Exception {
-        try (MoveRig rig = new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
             rig.old.alterAsSuperuser("""
                     DO $$ BEGIN EXECUTE (SELECT string_agg(statement, ';') FROM (
                       SELECT format('ALTER DATABASE %I OWNER TO clerk', current_database())

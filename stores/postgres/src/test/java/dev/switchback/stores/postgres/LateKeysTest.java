@@ -213,7 +213,8 @@ class LateKeysTest {
 
             assertRefused(rig, "INSERT INTO games VALUES (15, 1)");
             assertBothHave(rig, KEYS + " AND conparentid = 0", "games_team_fkey", "fans_team_fkey");
-            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0")).hasSize(2);
+            assertThat(rig.contract().next.getFirst().texts(KEYS + " AND conparentid = 0"))
+                    .hasSize(2);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.MaterializedViews.Age;
 import java.sql.Connection;

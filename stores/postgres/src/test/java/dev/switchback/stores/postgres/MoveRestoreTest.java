@@ -139,7 +139,8 @@ class MoveRestoreTest {
         rig.restore(backup);
 
         assertThat(rig.old.texts("SELECT id FROM pages")).hasSize(100);
-        assertThat(rig.old.texts("SELECT conname FROM pg_constraint WHERE contype = 'f' AND condeferrable")).isEmpty();
+        assertThat(rig.old.texts("SELECT conname FROM pg_constraint WHERE contype = 'f' AND condeferrable"))
+                .isEmpty();
         assertThat(rig.verify().faults()).isEmpty();
     }
 

@@ -739,18 +739,22 @@ final class MoveRig implements AutoCloseable {
     /** As the port asks before it shows what a session has read in the old store. */
     DataReply settleRead() {
         return settle(new SettleRequest(
-                orders.name(), layout.id(), new SqlTicket.Part(0, Collections.nCopies(slicing.bucketsPerShard(), epoch)), 0, false));
+                orders.name(),
+                layout.id(),
+                new SqlTicket.Part(0, Collections.nCopies(slicing.bucketsPerShard(), epoch)),
+                0,
+                false));
     }
 
     private DataReply settle(SettleRequest request) {
-            long deadline = System.nanoTime() + PATIENCE.toNanos();
-            DataReply reply;
-            do {
-                reply = agent.serve(request);
-            } while (reply instanceof DataReply.Failed(Problem problem)
-                    && problem.status() == 503
-                    && deadline - System.nanoTime() > 0);
-            return reply;
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        DataReply reply;
+        do {
+            reply = agent.serve(request);
+        } while (reply instanceof DataReply.Failed(Problem problem)
+                && problem.status() == 503
+                && deadline - System.nanoTime() > 0);
+        return reply;
     }
 
     /** The rows of all the new shards, once the outboxes are empty. */

@@ -1,15 +1,15 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.data.DataReply;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +19,11 @@ class NamedStoreTest {
     private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
 
     private static MoveRig moving() throws SQLException {
-        return new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY); CREATE TABLE staying ()", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}")).start().fill();
+        return new MoveRig(
+                        "CREATE TABLE jobs (id integer PRIMARY KEY); CREATE TABLE staying ()",
+                        Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))
+                .start()
+                .fill();
     }
 
     @Test
@@ -44,9 +48,12 @@ class NamedStoreTest {
         try (MoveRig rig = moving().cutOver()) {
             rig.next.getFirst().alter("ALTER TABLE jobs ADD note text");
             rig.inspectAmendment();
-                rig.refit(true);
+            rig.refit(true);
 
-                assertThat(rig.list(0, null)).isInstanceOf(DataReply.Failed.class).asString().contains("amendment");
+            assertThat(rig.list(0, null))
+                    .isInstanceOf(DataReply.Failed.class)
+                    .asString()
+                    .contains("amendment");
             assertThat(rig.verify().records()).isEmpty();
         }
     }
@@ -56,7 +63,8 @@ class NamedStoreTest {
         try (MoveRig rig = moving().cutOver();
                 Connection paused = rig.next.getFirst().connectApplication()) {
             rig.begin(paused, "INSERT INTO jobs VALUES (1)").seal().land();
-            String mustWait = NAMES.fill("SELECT n || ' ' || ${sql}.unsettled('{0}') FROM (SELECT count(*) FROM %s) read(n)");
+            String mustWait =
+                    NAMES.fill("SELECT n || ' ' || ${sql}.unsettled('{0}') FROM (SELECT count(*) FROM %s) read(n)");
 
             assertThat(rig.old.texts(mustWait.formatted("staying"))).containsExactly("0 false");
             assertThat(rig.old.texts(mustWait.formatted("jobs"))).containsExactly("1 true");

@@ -22,7 +22,8 @@ class SplitRestoreTest {
         MoveRig rig = new MoveRig("""
                 CREATE TABLE accounts (id integer PRIMARY KEY, balance integer, mail text UNIQUE);
                 INSERT INTO accounts SELECT i, 0 FROM generate_series(1, %d) i""".formatted(accounts), Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
-        return rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of())).fill();
+        return rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
+                .fill();
     }
 
     private static boolean shows(Database store, String query, String row) {
@@ -42,7 +43,11 @@ class SplitRestoreTest {
             Database.Backup untouched = rig.backUp(rig.next.getLast());
             String half = accounts / 2 + " " + accounts / 2;
             try (Connection jam = rig.next.getLast().connectOwner()) {
-                Database.execute(jam, Names.of(Fixtures.DATASET).template().fill("BEGIN; LOCK accounts, ${move}.deposits IN SHARE MODE"));
+                Database.execute(
+                        jam,
+                        Names.of(Fixtures.DATASET)
+                                .template()
+                                .fill("BEGIN; LOCK accounts, ${move}.deposits IN SHARE MODE"));
                 rig.old.write("UPDATE accounts SET balance = 1");
                 rig.awaitUntil(() -> shows(rig.next.getFirst(), ROWS, half));
                 rig.stopAgent();
@@ -85,7 +90,8 @@ class SplitRestoreTest {
                 backup.restore();
                 rig.readmit().awaitWaitingOf(0, "every shard that it is linked with");
 
-                assertThat(rig.side(0, !cutOver).fences().read().orElseThrow().fences()).noneMatch(Standing.Fence::authority);
+                assertThat(rig.side(0, !cutOver).fences().read().orElseThrow().fences())
+                        .noneMatch(Standing.Fence::authority);
             }
             rig.awaitRoutes();
         }

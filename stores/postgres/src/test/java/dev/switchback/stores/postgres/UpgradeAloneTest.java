@@ -17,7 +17,9 @@ class UpgradeAloneTest {
     private static final Names NAMES = Names.of(Fixtures.DATASET);
 
     private static MoveRig moving() throws SQLException {
-        return new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}")).start().fill();
+        return new MoveRig("CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))
+                .start()
+                .fill();
     }
 
     @ParameterizedTest
@@ -43,7 +45,8 @@ class UpgradeAloneTest {
 
     private static boolean isUpgraded(Database store) {
         try {
-            return !CodeVersion.parse(store.texts(CodeVersion.query(NAMES)).getFirst(), NAMES).isOfEarlierRelease();
+            return !CodeVersion.parse(store.texts(CodeVersion.query(NAMES)).getFirst(), NAMES)
+                    .isOfEarlierRelease();
         } catch (SQLException e) {
             throw new AssertionError(e);
         }
@@ -51,11 +54,16 @@ class UpgradeAloneTest {
 
     @Test
     void contractDropsTablesWhoseOwnerAnEarlierReleaseHadShutOut() throws SQLException {
-        try (MoveRig rig = moving().cutOver().beginContract().awaitFacts(facts -> facts.move().alone())) {
-            String withdrawn = rig.old.texts("SELECT indrelid::regclass FROM pg_index WHERE indexrelid::regclass::text ~ 'jobs_pkey'").getFirst();
+        try (MoveRig rig = moving().cutOver()
+                .beginContract()
+                .awaitFacts(facts -> facts.move().alone())) {
+            String withdrawn = rig.old
+                    .texts("SELECT indrelid::regclass FROM pg_index WHERE indexrelid::regclass::text ~ 'jobs_pkey'")
+                    .getFirst();
             rig.old.alter("REVOKE SELECT ON " + withdrawn + " FROM CURRENT_USER");
 
-            assertThat(rig.contract().old.texts("SELECT relname FROM pg_class WHERE relname ~ 'jobs'")).isEmpty();
+            assertThat(rig.contract().old.texts("SELECT relname FROM pg_class WHERE relname ~ 'jobs'"))
+                    .isEmpty();
         }
     }
 }

@@ -60,7 +60,10 @@ public record DumpAndPublicationRights(Session session, Names names) {
     public String behind() {
         SqlTemplate template = installed();
         return "EXISTS (\n%s\n) OR EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
-                .formatted(alterations(template), template.render("catalog/backups#grants"), new RestoredObjects(session, template).due());
+                .formatted(
+                        alterations(template),
+                        template.render("catalog/backups#grants"),
+                        new RestoredObjects(session, template).due());
     }
 
     /** Catches up with later publications and rights, and with tables that an earlier release made. What is busy waits for the next look. */

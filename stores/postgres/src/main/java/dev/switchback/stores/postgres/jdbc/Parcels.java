@@ -41,7 +41,7 @@ public final class Parcels {
     public static String columnsIfThereIsRoom(String besides) {
         return columns(ReplyLimit.ifThereIsRoom(
                 "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length((parcel).settled), 0)"
- + " + coalesce(octet_length(" + besides + "), 0))",
+                        + " + coalesce(octet_length(" + besides + "), 0))",
                 "(parcel).size"));
     }
 

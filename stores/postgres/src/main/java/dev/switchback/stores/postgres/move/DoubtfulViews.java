@@ -62,7 +62,8 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
             if (!detached.join()) {
                 places.forEach(place -> asking.texts(views.query("leave_queue"), place.pid(), place.view()));
             }
-            return last.exceptionally(_ -> false).join() && asking.texts(views.query("doubtful")).isEmpty();
+            return last.exceptionally(_ -> false).join()
+                    && asking.texts(views.query("doubtful")).isEmpty();
         } finally {
             detached.complete(false);
         }
@@ -85,7 +86,8 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
         CompletableFuture<Boolean> before = last;
         CompletableFuture<?> locking =
                 CompletableFuture.runAsync(() -> lock(session, own.getLast(), "0"), Thread::startVirtualThread);
-        last = locking.thenApplyAsync(_ -> refresh(session, own, Heartbeat.during(session, before::join)), Thread::startVirtualThread)
+        last = locking.thenApplyAsync(
+                        _ -> refresh(session, own, Heartbeat.during(session, before::join)), Thread::startVirtualThread)
                 .whenComplete((_, _) -> session.close());
         Place place = new Place(pid, own.getLast());
         places.add(place);
@@ -95,10 +97,11 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
     }
 
     private void lock(Session session, String view, String patience) {
-        session.execute("DO " + Sql.literal(views.template()
-                .with("view", Sql.literal(view))
-                .with("patience", Sql.literal(patience))
-                .render("move/move_refreshes#hold")));
+        session.execute("DO "
+                + Sql.literal(views.template()
+                        .with("view", Sql.literal(view))
+                        .with("patience", Sql.literal(patience))
+                        .render("move/move_refreshes#hold")));
     }
 
     private boolean hasAskedFor(Session asking, Place place) {

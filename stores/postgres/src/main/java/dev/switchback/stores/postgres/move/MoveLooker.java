@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
+import dev.switchback.stores.postgres.codegen.move.AddedCode;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.codegen.record.PassCode;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -103,7 +104,8 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                     new SideLook(start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
         }
         requireThisMove(moving.get());
-        session.execute(template.render("move/move_ranges#update_writers"));
+        session.execute(template.render("move/move_ranges#update_writers") + ";\n"
+                + AddedCode.noteDroppedColumns(datasetShard.names(), move));
         if (!move.isOld() && move.transplant().takesWholeDatabase()) {
             session.execute(template.fill("SELECT ${code}.end_outgrown_loans()"));
         }

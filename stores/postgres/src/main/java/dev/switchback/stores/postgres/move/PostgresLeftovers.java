@@ -93,7 +93,8 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
             return leaveClosed(session, installed, transplant);
         }
         SqlTemplate template = datasetShard.names().template();
-        session.execute(template.with("tables", template.render("move/move_readers#tables")).render("move/move_readers#let_owner_in"));
+        session.execute(template.with("tables", template.render("move/move_readers#tables"))
+                .render("move/move_readers#let_owner_in"));
         String drop = dropOldTables(session, installed, moving);
         return requireNothingNew()
                 + salvage.ofTablesAndOutbox(installed.tables())

@@ -245,7 +245,9 @@ public final class PostgresOutbox implements Outbox {
             if (session.hasRelation(datasetShard.names().code() + ".backlogs")) {
                 session.texts(template.render("move/move_deposits#note_untied"), link);
             }
-            session.execute(datasetShard.dedupe(datasetShard.names().move() + ".outbox", template.with("link", link).render("move/move_riders#in_one_link")));
+            session.execute(datasetShard.dedupe(
+                    datasetShard.names().move() + ".outbox",
+                    template.with("link", link).render("move/move_riders#in_one_link")));
         }
         compact();
     }

@@ -55,7 +55,12 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
         Optional<String> rejection = Optional.empty();
         for (String digest : calls.call("SELECT ${code}.riders_due(?)", row -> row.getString(1), calls.link())) {
             Optional<String> reason = calls.call(
-                            "SELECT ${code}.land_riders(?, ?, ?, ?)", REASON, calls.link(), readmit.value(), since.value(), digest)
+                            "SELECT ${code}.land_riders(?, ?, ?, ?)",
+                            REASON,
+                            calls.link(),
+                            readmit.value(),
+                            since.value(),
+                            digest)
                     .getFirst();
             rejection = rejection.or(() -> reason);
         }
@@ -68,7 +73,9 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
         try (Session session = calls.datasetShard().server().background()) {
             return session.query(
                             calls.datasetShard().names().template().fill("SELECT ${code}.store_all_held_back(?, ?)"),
-                            REASON, calls.link(), readmit.value())
+                            REASON,
+                            calls.link(),
+                            readmit.value())
                     .getFirst();
         }
     }

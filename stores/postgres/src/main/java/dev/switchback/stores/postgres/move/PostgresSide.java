@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.postgres.model.CodeVersion;
-import dev.switchback.stores.api.Siblings;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Contents;
@@ -17,6 +15,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.SequenceLoans;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
@@ -29,6 +28,7 @@ import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.Builder;

@@ -15,6 +15,10 @@ CREATE VIEW ${code}.added_columns AS
     LATERAL (SELECT attrelid, attnum, attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0
                AND NOT attisdropped AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
 
+-- A restored table may have the number that it had before, and then a live column has a noted origin.
+CREATE VIEW ${code}.dropped_origins AS
+  (${droppedColumns}) UNION (TABLE ${move}.dropped EXCEPT SELECT origin FROM ${code}.added_columns);
+
 -- The rows without their values from these dropped columns. A row that has no others is left out.
 CREATE FUNCTION ${code}.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb LANGUAGE sql IMMUTABLE
 AS $switchback$
@@ -257,7 +261,7 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
-  _dropped := ARRAY(${droppedColumns});
+  _dropped := ARRAY(TABLE ${code}.dropped_origins);
   FOR _sent IN
     SELECT key, epoch, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
@@ -349,6 +353,14 @@ SELECT ${code}.take_up_added(?::text[], ?, ?::text[])
 
 -- name: origin
 pg_catalog.concat_ws(' ', ${server}, attrelid, attnum)
+
+-- name: note_dropped
+-- An earlier release's store has no such table.
+DO $switchback$ BEGIN
+  IF to_regclass(${codeName} || '.dropped_origins') IS NOT NULL THEN
+    INSERT INTO ${move}.dropped (${droppedColumns}) EXCEPT TABLE ${move}.dropped ON CONFLICT DO NOTHING;
+  END IF;
+END $switchback$
 
 -- name: dropped_columns
 SELECT ${origin} FROM ${state}.state, unnest(tables) relation,

@@ -39,7 +39,16 @@ public record AddedCode(Blueprint blueprint) {
 
     /** The origins of the columns that this shard of a move has dropped from the dataset's tables. */
     public static List<String> droppedColumns(Session session, Names names, boolean isOld, int shard) {
-        return session.texts(withOrigin(names.template(), isOld, shard).get("droppedColumns"));
+        String withNoted = names.code() + ".dropped_origins";
+        return session.texts(
+                session.hasRelation(withNoted)
+                        ? "TABLE " + withNoted + " ORDER BY 1"
+                        : withOrigin(names.template(), isOld, shard).get("droppedColumns"));
+    }
+
+    /** The statement that keeps those for a dump. */
+    public static String noteDroppedColumns(Names names, Move move) {
+        return withOrigin(names.template(), move.isOld(), move.shard()).render(TEMPLATES + "note_dropped");
     }
 
     private static SqlTemplate withOrigin(SqlTemplate template, boolean isOld, int shard) {

@@ -81,7 +81,11 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("advance", new SqlTemplate().render("model/skips#advance"))
                         .render("move/move_sequences#functions")
                 + "\n" + blueprint.template().render("move/move_alone#functions")
-                + "\n" + blueprint.template().with("views", new SqlTemplate().render("move/move_refreshes#views")).render("move/move_refreshes#functions")
+                + "\n"
+                + blueprint
+                        .template()
+                        .with("views", new SqlTemplate().render("move/move_refreshes#views"))
+                        .render("move/move_refreshes#functions")
                 + (blueprint.isOfAGroup() ? "\n" + outsiders() : "")
                 + (WholeDatabase.isHeldBy(blueprint.old().layout())
                         ? "\n" + blueprint.template().render("move/move_loans#functions")
