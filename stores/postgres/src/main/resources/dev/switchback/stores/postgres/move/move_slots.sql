@@ -58,6 +58,22 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- A lost commit may have locked or changed what a writer of another link has read. A link's slots count only while it is
+-- mirrored, and its fence is read only if one is lost.
+CREATE FUNCTION ${code}.require_none_lost_beside(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _other integer;
+BEGIN
+  FOREACH _other IN ARRAY array_remove(ARRAY[${ownLinks}], _link) LOOP
+    FOR _number IN 1 .. ${code}.in_slot(_other, 0) LOOP
+      IF ${code}.is_lost(${code}.in_slot(_other, _number)) THEN
+        PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences
+        WHERE link = _other AND bucket = 0 AND NOT alone;
+      END IF;
+    END LOOP;
+  END LOOP;
+END $switchback$;
+
 -- The last act of a seal. A lost transaction has given up its slot's lock, so the check follows the locking.
 CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
 LANGUAGE plpgsql AS $switchback$
@@ -84,6 +100,7 @@ BEGIN
   WHILE ${code}.in_slot(_link, 0) < _number LOOP
     _ignored := ${code}.count_up(${code}.slot(_link, 0), 1);
   END LOOP;
+  _ignored := ${code}.require_none_lost_beside(_link, _gaps);
   _ignored := ${code}.require_none_missed(_link, _gaps);
   _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, _xid));
 END $switchback$;
