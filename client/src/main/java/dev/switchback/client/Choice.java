@@ -1,5 +1,6 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.routing.DatasetRoutes;
@@ -68,7 +69,7 @@ record Choice(
     /** A part of one link is on one server, whichever store has the authority. */
     private boolean outlastsAHandoff(ApplicationPool pool) throws SQLException {
         return pool.name().store() == null
-                && pool.name().links(routes.slicing()).size() == 1;
+                && pool.name().links(routes).size() == 1;
     }
 
     private ApplicationPool poolIn(String store) throws SQLException {
@@ -84,8 +85,8 @@ record Choice(
                     "the store " + store + " has " + parts.size() + " pools, so a connection needs a placement value");
         }
         ApplicationPool pool =
-                parts.get(value == null ? 0 : partOf(value, shards == 1 ? routes.slicing() : slicing, parts.size()));
-        List<Integer> links = pool.name().links(routes.slicing());
+                parts.get(value == null ? 0 : partOf(value, store, parts.size()));
+        List<Integer> links = pool.name().links(routes);
         if (value == null
                 ? links.size() < routes.slicing().routedShards()
                 : !links.contains(routes.slicing().sliceOfPlacement(value).shard())) {
@@ -98,10 +99,15 @@ record Choice(
 
     private Slicing slicingOf(String store) {
         Slicing target = routes.slicing().target();
-        return target == null || store.equals(routes.layouts().get(0).store()) ? routes.slicing() : target;
+        return target == null || isOld(store) ? routes.slicing() : target;
     }
 
-    private static int partOf(String value, Slicing by, int parts) {
+    private boolean isOld(String store) {
+        return store.equals(routes.layouts().get(0).store());
+    }
+
+    private int partOf(String value, String store, int parts) {
+        Slicing by = DatabaseName.ruleOfShares(routes.slicing(), !isOld(store), parts);
         return parts == 1
                 ? 0
                 : new Slicing(by.keyColumns(), by.column(), by.type(), by.rule(), by.bounds(), parts, null)

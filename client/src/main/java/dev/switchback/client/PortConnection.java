@@ -38,13 +38,14 @@ final class PortConnection {
             Set.of("insertRow", "updateRow", "deleteRow", "startCopy", "readFromCopy", "endCopy", "cancelCopy");
 
     interface Lender {
-        Connection lend() throws SQLException;
+        Loan lend() throws SQLException;
     }
 
     private final Lender lender;
     private final RouteCache routes;
     private final Connection proxy = (Connection) Proxies.of(Connection.class, this::onConnection);
-    private volatile @Nullable Connection borrowed;
+    private volatile @Nullable Loan borrowed;
+    private volatile boolean inTransaction;
     private volatile boolean closed;
     private volatile boolean autoCommit;
 
@@ -124,23 +125,23 @@ final class PortConnection {
     }
 
     private synchronized Connection borrow() throws SQLException {
-        Connection connection = borrowed;
-        if (connection == null && !closed) {
+        Loan loan = borrowed;
+        if (loan == null && !closed) {
             try {
-                connection = lender.lend();
+                loan = lender.lend();
             } catch (SQLException failed) {
                 throw translated(failed, false);
             }
-            borrowed = connection;
+            borrowed = loan;
             if (closed) {
                 // Another thread closed it meanwhile, and found nothing to give back.
-                connection.close();
+                loan.connection().close();
             }
         }
-        if (connection == null) {
+        if (loan == null) {
             throw new SQLNonTransientConnectionException("the connection is closed", "08003");
         }
-        return connection;
+        return loan.connection();
     }
 
     private @Nullable Object call(Object target, Method method, @Nullable Object[] arguments) throws Throwable {
@@ -148,6 +149,7 @@ final class PortConnection {
         boolean mayCommit = name.equals("commit")
                 || name.equals("setAutoCommit")
                 || ((name.startsWith("exec") || END_A_STATEMENT.contains(name)) && isAutoCommit());
+        checkBetweenTransactions(name, method.getParameterCount() == 0);
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException failed) {
@@ -155,7 +157,20 @@ final class PortConnection {
         }
     }
 
-    /** A lost connection no longer tells. */
+    /** A transaction that is open holds up a handoff, and so may finish. */
+    private void checkBetweenTransactions(String method, boolean takesNothing) throws SQLException {
+        Loan loan = borrowed;
+        if (takesNothing && (method.equals("commit") || method.equals("rollback"))) {
+            inTransaction = false;
+        } else if (loan != null && (method.startsWith("exec") || method.equals("startCopy"))) {
+            if (isAutoCommit() || !inTransaction) {
+                loan.requireItsRecords(routes);
+            }
+            inTransaction = !autoCommit;
+        }
+    }
+
+/** A lost connection no longer tells. */
     private boolean isAutoCommit() throws SQLException {
         Connection connection = borrow();
         try {

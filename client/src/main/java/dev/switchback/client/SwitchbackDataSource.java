@@ -99,16 +99,16 @@ public final class SwitchbackDataSource implements DataSource {
         return type.isInstance(this);
     }
 
-    private Connection borrow() throws SQLException {
+    private Loan borrow() throws SQLException {
         DatasetRoutes recent = routes.recent();
         try {
-            return new Choice(pools, recent, placementValue).pool().lend();
+            return Loan.by(new Choice(pools, recent, placementValue));
         } catch (SQLException refused) {
             DatasetRoutes fresh = routes.fresh();
             if (fresh.equals(recent)) {
                 throw refused;
             }
-            return new Choice(pools, fresh, placementValue).pool().lend();
+            return Loan.by(new Choice(pools, fresh, placementValue));
         }
     }
 

@@ -99,7 +99,41 @@ class SwitchbackDataSourceTest {
     }
 
     @Test
-    void soIsAStoreWithAPoolMissing() {
+    void aNameWithAStoreGoesByThatStoresRule() throws SQLException {
+        SwitchbackDataSource.Builder both = builder()
+                .store("main", pools("notes.0of2.main", "notes.1of2.main"))
+                .store("leave", pools("notes.0of2.leave", "notes.1of2.leave"));
+        Slicing rebalancing = slicing(2, Placement.Rule.RANGES, 11L).towards(slicing(2, Placement.Rule.RANGES, 6L));
+
+        route(OLD, rebalancing);
+        assertThat(one(both.build().forKey(8), NAME)).isEqualTo("notes.0of2.main");
+        route(NEW, rebalancing);
+        assertThat(one(both.build().forKey(8), NAME)).isEqualTo("notes.1of2.leave");
+    }
+
+    /** The hash of 1 is even, and that of 5 is odd. */
+    @Test
+    void aFirstSplitGoesByTheNewRuleAndAnEarlierConnectionThatItMisplacesRefuses() throws SQLException {
+        route(OLD, slicing(1));
+        List<DataSource> parts = pools("notes.0of2", "notes.1of2");
+        SwitchbackDataSource source = builder().store("main", parts).store("leave", parts).build();
+        try (Connection misplaced = source.getConnection(1); Connection inPlace = source.getConnection(5)) {
+            misplaced.setAutoCommit(false);
+            assertThat(one(misplaced, NAME)).isEqualTo("notes.1of2");
+            one(inPlace, NAME);
+
+            route(OLD, slicing(1).towards(slicing(2, Placement.Rule.HASH)));
+            assertState("SB421", () -> one(inPlace, raise("SB421")));
+
+            assertThat(one(source.forKey(1), NAME)).isEqualTo("notes.0of2");
+            assertThat(one(inPlace, NAME)).isEqualTo("notes.1of2");
+            one(misplaced, NAME);
+            misplaced.commit();
+            assertState("SB421", () -> one(misplaced, NAME));
+        }
+    }
+
+@Test void soIsAStoreWithAPoolMissing() {
         route(OLD, 2, 2);
         DataSource source = builder().store("main", pools("notes.1of2")).build().forKey(7);
 
@@ -272,7 +306,10 @@ class SwitchbackDataSourceTest {
     }
 
     private void route(LayoutId authority, int oldShards, int newShards) {
-        Slicing slicing = slicing(oldShards).towards(slicing(newShards));
+        route(authority, slicing(oldShards).towards(slicing(newShards)));
+    }
+
+    private void route(LayoutId authority, Slicing slicing) {
         Route route = new Route(new Epoch(++epoch), authority);
         router.routes = new DatasetRoutes(
                 route.epoch(),
@@ -285,7 +322,11 @@ class SwitchbackDataSourceTest {
     }
 
     private static Slicing slicing(int shards) {
-        return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
+        return slicing(shards, Placement.Rule.MODULO);
+    }
+
+    private static Slicing slicing(int shards, Placement.Rule rule, Long... bounds) {
+        return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, rule, List.of(bounds), shards, null);
     }
 
     private static List<DataSource> pools(String... names) {

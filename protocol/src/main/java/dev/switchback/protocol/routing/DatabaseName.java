@@ -1,5 +1,6 @@
 package dev.switchback.protocol.routing;
 
+import java.util.Objects;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Placement;
@@ -42,7 +43,12 @@ public record DatabaseName(
     }
 
     /** The links, or outside a move the shards, that may hold its records. There is at least one. */
-    public List<Integer> links(Slicing slicing) {
+    public List<Integer> links(DatasetRoutes routes) {
+        return links(routes.slicing(), routes.layouts().get(0).store());
+    }
+
+    /** @param oldStore the store that {@code slicing} is of */
+    public List<Integer> links(Slicing slicing, String oldStore) {
         if (part instanceof Value value) {
             try {
                 return List.of(slicing.sliceOfPlacement(value.placement()).shard());
@@ -54,19 +60,24 @@ public record DatabaseName(
         if (!(part instanceof Share share)) {
             return all;
         }
+        Slicing target = Objects.requireNonNullElse(slicing.target(), slicing);
+        // With no store it is the old one's, unless only the new one has that many shards.
+        boolean ofNewStore = store == null
+                ? share.of() == target.shards() && share.of() != slicing.shards()
+                : !store.equals(oldStore);
+        Slicing meant = ruleOfShares(slicing, ofNewStore, share.of());
         return all.stream()
-                .filter(number -> overlaps(share, slicing, slicing.link(number)))
+                .filter(number -> overlaps(share, meant, slicing, slicing.link(number).from())
+                        && overlaps(share, meant, target, slicing.link(number).to()))
                 .toList();
     }
 
-    /** A share goes by the old store's rule, unless only the new store has that many shards. */
-    private static boolean overlaps(Share share, Slicing slicing, Link link) {
-        Slicing target = slicing.target();
-        if (target == null) {
-            return overlaps(share, slicing, slicing, link.from());
-        }
-        Slicing meant = share.of() == target.shards() && share.of() != slicing.shards() ? target : slicing;
-        return overlaps(share, meant, slicing, link.from()) && overlaps(share, meant, target, link.to());
+    /** Whose rule divides a store into so many shares. Nobody chose that of a single shard, so in a move it is the other store's. */
+    public static Slicing ruleOfShares(Slicing slicing, boolean ofNewStore, int shares) {
+        Slicing target = Objects.requireNonNullElse(slicing.target(), slicing);
+        Slicing own = ofNewStore ? target : slicing;
+        Slicing other = ofNewStore ? slicing : target;
+        return own.shards() == 1 && (other.rule() != Placement.Rule.RANGES || other.shards() == shares) ? other : own;
     }
 
     private static boolean overlaps(Share share, Slicing meant, Slicing store, int shard) {

@@ -100,6 +100,10 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         if (links.isEmpty()) {
             return null;
         }
+        if (name.store() != null && !admission.old() && links.stream().anyMatch(GateEntry.LinkState::open)) {
+            // In a canary. The triggers refuse the other links' writes.
+            links = links.stream().filter(GateEntry.LinkState::open).toList();
+        }
         if (!links.stream().allMatch(GateEntry.LinkState::open) && !(name.store() != null && admission.old())) {
             refuseIfLasting(routes, store);
             return null;
@@ -194,7 +198,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     }
 
     private List<Integer> links(DatasetRoutes routes) {
-        return orRefused(() -> name.links(routes.slicing()));
+        return orRefused(() -> name.links(routes));
     }
 
     private static <T> T orRefused(Supplier<T> reading) {

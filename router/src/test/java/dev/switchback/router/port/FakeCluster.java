@@ -27,6 +27,7 @@ final class FakeCluster implements PortFleet {
 
     final Deque<Call> calls = new ArrayDeque<>();
     List<List<Route>> links = List.of(servedBy(OLD), servedBy(OLD));
+    Slicing slicing = slicing(1).towards(slicing(2));
     boolean abandoned;
     Epoch epoch = new Epoch(5);
 
@@ -53,8 +54,7 @@ final class FakeCluster implements PortFleet {
     @Override
     public RoutingTable routes() {
         DatasetRoutes orders = new DatasetRoutes(
-                epoch,
-                slicing(1).towards(slicing(2)),
+                epoch, slicing,
                 List.of(
                         new DatasetRoutes.LayoutName(OLD, "original", "main"),
                         new DatasetRoutes.LayoutName(NEW, "widen", "wide", abandoned)),
@@ -96,7 +96,7 @@ final class FakeCluster implements PortFleet {
         return calls.getLast().reply();
     }
 
-    private static Slicing slicing(int shards) {
+    static Slicing slicing(int shards) {
         return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.data.PortRequest;
 import static dev.switchback.router.port.FakeCluster.NEW;
 import static dev.switchback.router.port.FakeCluster.OLD;
 import static dev.switchback.router.port.FakeCluster.servedBy;
@@ -77,7 +78,19 @@ class RoutedDatabasesTest {
     }
 
     @Test
-    void onlyADetachAbandonsAStore() {
+    void inAMergesCanaryTheNewStoreIsOpenToItsOwnName() {
+        cluster.slicing = FakeCluster.slicing(2).towards(FakeCluster.slicing(1));
+        cluster.links = List.of(servedBy(OLD), servedBy(NEW));
+        assertThat(enter("orders.wide", false, false, true)).isNull();
+        cluster.answer(new DataReply.Pass(pass));
+
+        CompletableFuture<Boolean> vouched = enter("orders.wide", false, false, true).vouch();
+
+        assertThat(((PortRequest) cluster.serve()).link()).isOne();
+        assertThat(vouched).isCompletedWithValue(true);
+    }
+
+@Test void onlyADetachAbandonsAStore() {
         Database pinned = databases.named("orders.0.wide");
         assertThat(pinned.hasAbandoned(pinned.destination())).isFalse();
 
@@ -184,7 +197,7 @@ class RoutedDatabasesTest {
                 .containsOnly("40001");
     }
 
-    private Entry enter(String name, boolean old, boolean open) {
+    private Entry enter(String name, boolean old, boolean... open) {
         Database database = databases.named(name);
         GateEntry admission = new GateEntry(
                 "gate",
@@ -195,7 +208,7 @@ class RoutedDatabasesTest {
                 true,
                 0,
                 old ? null : Token.hashOf(pass),
-                List.of(new GateEntry.LinkState(0, open, false, EPOCHS)));
+                IntStream.range(0, open.length).mapToObj(link -> new GateEntry.LinkState(link, open[link], false, EPOCHS)).toList());
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
     }
 

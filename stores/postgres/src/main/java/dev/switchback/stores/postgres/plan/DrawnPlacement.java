@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.catalog.Declaration;
@@ -28,22 +29,42 @@ record DrawnPlacement(Slicing old, Slicing next, List<SequenceState> states) {
     /** Only a remainder lets shards take turns in one block. Where no old shard draws its own ids, nothing can rest on that. */
     void requireOwnIds(Refusals refusals) {
         String name = states.getFirst().name();
-        Declaration declaration = new Declaration("SEQUENCE " + name, "any shard will do");
+        
         if (next.shards() > 1
                 && next.rule() != Placement.Rule.MODULO
                 && IntStream.range(0, states.size()).anyMatch(this::drawsItsOwn)
-                && !states.stream().allMatch(state -> declaration.isIn(state.comment()))) {
+                && !isDeclared()) {
             refusals.add(
                     Declaration.CODE,
                     "the values of " + name + " place the records, and "
                             + (next.rule() == Placement.Rule.RANGES ? "all but the last" : "each")
                             + " of the new shards would draw ids that belong on another",
                     "place the new store by modulo or, if the application sends each insert to the shard of its id,"
-                            + " declare so on each old shard: " + declaration.statement());
+                            + " declare so on each old shard: " + declaration().statement());
         }
     }
 
-    private boolean drawsItsOwn(int shard) {
+    /** A server that has several links draws the ids of them all. */
+    void warnOfCanary(Remarks remarks) {
+        if (old.towards(next).routedShards() > Math.min(old.shards(), next.shards()) && !isDeclared()) {
+            remarks.warn(
+                    Crossings.NO_CANARY,
+                    "the values of " + states.getFirst().name() + " place the records, so there can be no canary:"
+                            + " an insert would fail whenever it drew an id that the other store serves",
+                    "cut over all at once, with no --percent, or, if the application sends each insert to the part of its id,"
+                            + " declare so on each old shard: " + declaration().statement());
+        }
+    }
+
+    private Declaration declaration() {
+        return new Declaration("SEQUENCE " + states.getFirst().name(), "any shard will do");
+    }
+
+    private boolean isDeclared() {
+        return states.stream().allMatch(state -> declaration().isIn(state.comment()));
+    }
+
+private boolean drawsItsOwn(int shard) {
         return states.get(shard)
                 .values()
                 .limit(VALUES_TRIED)

@@ -110,7 +110,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
                         origins.stream().map(each -> each.sequences().get(i)).toList())
-                .flatMap(states -> blockAbove(states, origin, slicing, refusals).stream())
+                .flatMap(states -> blockAbove(states, origin, slicing, refusals, remarks).stream())
                 .toList();
         // The rehearsal would ask this too, but only once the rest had been mended.
         refusals.throwIfAnyWith(() -> inspector.onEveryShard(
@@ -195,12 +195,13 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
     }
 
     private Optional<SequenceBlock> blockAbove(
-            List<SequenceState> states, Origin origin, Slicing next, Refusals refusals) {
+            List<SequenceState> states, Origin origin, Slicing next, Refusals refusals, Remarks remarks) {
         DrawnPlacement drawn = new DrawnPlacement(request.slicing(), next, states);
         if (!drawn.placesRecordsOf(origin.mapping())) {
             return SequenceBlock.above(states, next.shards(), null, refusals);
         }
         drawn.requireOwnIds(refusals);
+        drawn.warnOfCanary(remarks);
         return SequenceBlock.above(states, next.shards(), request.slicing().towards(next), refusals);
     }
 
