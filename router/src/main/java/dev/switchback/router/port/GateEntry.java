@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
+ * @param tellsCopies it has the function for {@link StoreCalls#copiesRead}
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
@@ -20,7 +21,7 @@ record GateEntry(
         boolean checksEveryCommit,
         @Nullable LayoutId layout,
         boolean old,
-        boolean givesAlibis,
+        boolean givesAlibis, boolean tellsCopies,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {

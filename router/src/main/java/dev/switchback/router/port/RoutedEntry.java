@@ -1,5 +1,8 @@
 package dev.switchback.router.port;
 
+import dev.switchback.router.sql.Destination;
+import java.util.Map;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
@@ -12,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** A session's standing in the store that it has entered. */
 final class RoutedEntry implements Entry {
     private final String dataset;
-    private final GateEntry admission;
+    private final Destination.Server server;
+private final GateEntry admission;
     private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
@@ -24,12 +28,12 @@ final class RoutedEntry implements Entry {
 
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
-            String dataset,
-            GateEntry admission,
+            String dataset, Destination.Server server, GateEntry admission,
             List<GateEntry.LinkState> mirrored,
             String pass,
             RoutedDatabases.Shared shared) {
         this.dataset = dataset;
+this.server = server;
         this.admission = admission;
         this.mirrored = mirrored;
         this.shared = shared;
@@ -116,8 +120,23 @@ final class RoutedEntry implements Entry {
 
     @Override
     public CompletableFuture<Boolean> vouch() {
-        return mirrored.stream()
-                .map(link -> shared.questions().vouch(dataset, link))
+        return vouchFor(Map.of(dataset, mirrored));
+    }
+
+    @Override
+    public @Nullable String copiesReadSql() {
+        List<String> others = shared.neighbours().of(dataset, server);
+        return others.isEmpty() || !admission.tellsCopies() ? null : new StoreCalls(dataset).copiesRead(others);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> vouchForCopies(String read) {
+        return vouchFor(Json.read(read, Neighbours.Read.class).links());
+    }
+
+    private CompletableFuture<Boolean> vouchFor(Map<String, List<GateEntry.LinkState>> linksByDataset) {
+        return linksByDataset.entrySet().stream()
+                .flatMap(each -> each.getValue().stream().map(link -> shared.questions().vouch(each.getKey(), link)))
                 .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
     }

@@ -26,7 +26,11 @@ record StoreCalls(String dataset) {
         return ofLinks("outwait_orphans", links);
     }
 
-    String beforeCommit() {
+    String copiesRead(List<String> datasets) {
+        return "SELECT " + function("copies_read(ARRAY['" + String.join("', '", datasets) + "'])");
+    }
+
+String beforeCommit() {
         return "SELECT " + function("before_commit()");
     }
 

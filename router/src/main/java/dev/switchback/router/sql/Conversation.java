@@ -332,7 +332,8 @@ final class Conversation implements Transactions.Host {
         Kind kind = statement.kind();
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
-        transaction.hasSnapshot |= kind.takesSnapshot();
+        transaction.hasUncheckedReads |= kind.mayTouchRows();
+transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY;
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();

@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -19,7 +20,12 @@ public record Destination(String name, Server server, String enterSql, Map<Integ
      * @param sslMode as libpq knows it, or empty if nobody chose one
      * @param rootCertificate a PEM file on the router's machine, or empty for Java's own authorities
      */
-    public record Server(List<Host> hosts, String database, String sslMode, String rootCertificate) {}
+    public record Server(List<Host> hosts, String database, String sslMode, String rootCertificate) {
+        /** Whether the two can lead to one database, as a shard's addresses do before and after a standby is added. */
+        public boolean overlaps(Server other) {
+            return database.equals(other.database) && !Collections.disjoint(hosts, other.hosts);
+        }
+    }
 
     public record Host(String name, int port) {}
 }

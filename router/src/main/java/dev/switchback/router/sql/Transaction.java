@@ -28,7 +28,8 @@ final class Transaction {
         GIVEN_UP
     }
 
-    final Upstream server;
+    final Loop loop;
+final Upstream server;
     final Entry entry;
     final Clearance clearance;
     final List<String> notes = new ArrayList<>(0);
@@ -48,6 +49,9 @@ final class Transaction {
 
     boolean hasRun;
 
+/** See {@link OtherCopies}. */
+boolean hasUncheckedReads;
+
     /** If not, a statement of the port's might take it too early for a SET TRANSACTION or a LOCK. */
     boolean hasSnapshot;
     /** This request has a statement that takes a snapshot and may well give rows. */
@@ -63,7 +67,8 @@ final class Transaction {
     private boolean wasGivenUpInDoubt;
 
     Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {
-        this.server = server;
+        this.loop = loop;
+this.server = server;
         this.entry = entry;
         this.clearance = new Clearance(loop, entry);
         this.stage = stage;
@@ -77,7 +82,9 @@ final class Transaction {
         return stage == Stage.GIVEN_UP;
     }
 
-    private boolean mayHaveCommitted() {
+    void unlessGivenUp(Runnable then) { if (!isGivenUp()) { then.run(); } }
+
+private boolean mayHaveCommitted() {
         return switch (stage) {
             case OPEN -> false;
             case BARE, COMMITTING, LANDING -> hasRun;

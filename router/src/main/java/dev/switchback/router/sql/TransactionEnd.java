@@ -60,6 +60,15 @@ final class TransactionEnd {
     }
 
     void commit() {
+        OtherCopies.check(transaction, replies, this::commitByMode, host::skipped, this::refuseUncleared);
+    }
+
+    /** The client's own ROLLBACK, which may follow a read in its request. */
+    void rollBackAsAsked() {
+        OtherCopies.check(transaction, replies, this::rollBack, host::skipped, this::refuseUncleared);
+    }
+
+    private void commitByMode() {
         if (transaction.mode() == Entry.Mode.NEW) {
             new Holder(loop, transaction, this).commit();
             return;
@@ -147,8 +156,8 @@ final class TransactionEnd {
             } else {
                 loop.await(
                         transaction.entry.mayCommit(List.copyOf(transaction.notes)),
-                        _ -> unlessGivenUp(this::sendCommit),
-                        failure -> unlessGivenUp(() -> refuse(PortErrors.of(failure))));
+                        _ -> transaction.unlessGivenUp(this::sendCommit),
+                        failure -> transaction.unlessGivenUp(() -> refuse(PortErrors.of(failure))));
             }
         });
     }
@@ -164,11 +173,7 @@ final class TransactionEnd {
         });
     }
 
-    private void unlessGivenUp(Runnable then) {
-        if (!transaction.isGivenUp()) {
-            then.run();
-        }
-    }
+    
 
     /** For a transaction that needs no word of the other store's first. */
     void sendCommit() {
@@ -363,6 +368,6 @@ final class TransactionEnd {
     }
 
     private void finish(@Nullable String tag) {
-        unlessGivenUp(() -> host.ended(replies.hasFailed() ? null : tag));
+        transaction.unlessGivenUp(() -> host.ended(replies.hasFailed() ? null : tag));
     }
 }

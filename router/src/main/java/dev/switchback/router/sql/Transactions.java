@@ -272,7 +272,7 @@ final class Transactions {
         if (commits) {
             ending.commit();
         } else {
-            ending.rollBack();
+            ending.rollBackAsAsked();
         }
     }
 
@@ -306,7 +306,12 @@ final class Transactions {
         } else if (transaction.stage == Stage.BARE) {
             endBare(transaction, then);
         } else if (block.isOpen()) {
-            awaitClearance(transaction, then);
+            Runnable clear = () -> awaitClearance(transaction, then);
+            if (transaction.hasSnapshot) {
+                OtherCopies.check(transaction, replies, clear, clear, refusal -> withdraw(transaction, refusal, then));
+            } else {
+                clear.run();
+            }
         } else {
             Runnable rollBack = () -> transaction.server.whenQuiet(
                     () -> ending(transaction, false, then, _ -> then.run()).rollBack());

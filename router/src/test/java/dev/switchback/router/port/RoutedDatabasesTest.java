@@ -204,9 +204,7 @@ class RoutedDatabasesTest {
                 null,
                 false,
                 old ? OLD : NEW,
-                old,
-                true,
-                0,
+                old, true, true, 0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length).mapToObj(link -> new GateEntry.LinkState(link, open[link], false, EPOCHS)).toList());
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));

@@ -91,7 +91,22 @@ class MergingMoveTest {
     }
 
     @Test
-    void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
+    void anotherDatasetsSessionReadsTheNewStoreOnlyWhileItServes() throws SQLException {
+        cutOver("");
+        String copiesRead = "copies_read('{absent, " + Fixtures.DATASET + "}')";
+        try (PortSession guest = new PortSession(next, "next")) {
+            assertThat(guest.run("BEGIN; TABLE people").call(copiesRead)).contains("\"link\": 0", "\"link\": 1");
+            guest.run("COMMIT");
+
+            rig.startAgent().rollBack();
+
+            assertThat(guest.call(copiesRead)).isEqualTo("{\"links\": {}}");
+            assertThatThrownBy(() -> guest.run("BEGIN; TABLE people").call(copiesRead))
+                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+        }
+    }
+
+@Test void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
         rig = new MoveRig(
                 "CREATE TABLE box (id integer PRIMARY KEY, code text UNIQUE); INSERT INTO box VALUES (1, 'a')",
                 Json.MAPPER.readTree("{\"box\": [\"id\"]}"));

@@ -16,6 +16,7 @@ public final class CommitCode {
     public static SqlTemplate addTo(SqlTemplate template, Names names) {
         return template.with("held", names.setting("held"))
                 .with("heldLink", names.setting("held_link"))
+                .with("dataset", Sql.literal(names.dataset()))
                 .with("lone", names.setting("lone"))
                 .with("onlyItsRow", names.setting("only_its_row"))
                 .with("packed", names.setting("packed"))
@@ -39,6 +40,7 @@ public final class CommitCode {
                 template.render("move/move_preparing#functions"),
                 template.render("move/move_catalogs#functions"),
                 template.render("move/move_seal#functions"),
+                template.render("move/move_guests#functions"),
                 template.render("move/move_reads#functions"));
     }
 }

@@ -74,7 +74,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate',
+    'gate', _gate || '.gate', 'tells_copies', true,
     'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -116,7 +116,25 @@ BEGIN
   RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links) OR ${code}.may_be_ahead(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled TO PUBLIC;
+
+-- Of these other datasets, which are moving here, those that the transaction has used, each with what its links_read gives.
+CREATE OR REPLACE FUNCTION ${sql}.copies_read(datasets text[]) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _dataset text;
+  _function regproc;
+  _links jsonb;
+  _read jsonb := '{}';
+BEGIN
+  FOREACH _dataset IN ARRAY datasets LOOP
+    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+    CONTINUE WHEN _function IS NULL;
+    EXECUTE format('SELECT %s()', _function) INTO _links;
+    _read := _read || jsonb_build_object(_dataset, _links);
+  END LOOP;
+  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled, ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
 CREATE FUNCTION ${code}.tell_port(_ticket json) RETURNS void LANGUAGE plpgsql AS $switchback$
