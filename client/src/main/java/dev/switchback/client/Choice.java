@@ -1,8 +1,8 @@
 package dev.switchback.client;
 
-import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.spec.Placement;
@@ -68,8 +68,7 @@ record Choice(
 
     /** A part of one link is on one server, whichever store has the authority. */
     private boolean outlastsAHandoff(ApplicationPool pool) throws SQLException {
-        return pool.name().store() == null
-                && pool.name().links(routes).size() == 1;
+        return pool.name().store() == null && pool.name().links(routes).size() == 1;
     }
 
     private ApplicationPool poolIn(String store) throws SQLException {
@@ -84,8 +83,7 @@ record Choice(
             throw ApplicationPool.misuse(
                     "the store " + store + " has " + parts.size() + " pools, so a connection needs a placement value");
         }
-        ApplicationPool pool =
-                parts.get(value == null ? 0 : partOf(value, store, parts.size()));
+        ApplicationPool pool = parts.get(value == null ? 0 : partOf(value, store, parts.size()));
         List<Integer> links = pool.name().links(routes);
         if (value == null
                 ? links.size() < routes.slicing().routedShards()

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param guessedFor the value for which its part was picked while one server had them all, so that a split may yet put it in another
  */
-record Loan(Connection connection, DatabaseName name, @Nullable String guessedFor) {
+record Loan(
+        Connection connection, DatabaseName name, @Nullable String guessedFor) {
     static Loan by(Choice choice) throws SQLException {
         ApplicationPool pool = choice.pool();
         DatabaseName name = pool.name();
@@ -25,9 +26,11 @@ record Loan(Connection connection, DatabaseName name, @Nullable String guessedFo
             return;
         }
         DatasetRoutes routes = cache.recent();
-        if (!name.links(routes).contains(routes.slicing().sliceOfPlacement(guessedFor).shard())) {
+        if (!name.links(routes)
+                .contains(routes.slicing().sliceOfPlacement(guessedFor).shard())) {
             throw new NotAuthorityException(
-                    "a split has put these records in another part than " + name.text() + "; take a new connection", null);
+                    "a split has put these records in another part than " + name.text() + "; take a new connection",
+                    null);
         }
     }
 }

@@ -170,7 +170,7 @@ final class PortConnection {
         }
     }
 
-/** A lost connection no longer tells. */
+    /** A lost connection no longer tells. */
     private boolean isAutoCommit() throws SQLException {
         Connection connection = borrow();
         try {

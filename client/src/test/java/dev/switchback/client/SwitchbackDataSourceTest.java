@@ -116,8 +116,10 @@ class SwitchbackDataSourceTest {
     void aFirstSplitGoesByTheNewRuleAndAnEarlierConnectionThatItMisplacesRefuses() throws SQLException {
         route(OLD, slicing(1));
         List<DataSource> parts = pools("notes.0of2", "notes.1of2");
-        SwitchbackDataSource source = builder().store("main", parts).store("leave", parts).build();
-        try (Connection misplaced = source.getConnection(1); Connection inPlace = source.getConnection(5)) {
+        SwitchbackDataSource source =
+                builder().store("main", parts).store("leave", parts).build();
+        try (Connection misplaced = source.getConnection(1);
+                Connection inPlace = source.getConnection(5)) {
             misplaced.setAutoCommit(false);
             assertThat(one(misplaced, NAME)).isEqualTo("notes.1of2");
             one(inPlace, NAME);
@@ -133,7 +135,8 @@ class SwitchbackDataSourceTest {
         }
     }
 
-@Test void soIsAStoreWithAPoolMissing() {
+    @Test
+    void soIsAStoreWithAPoolMissing() {
         route(OLD, 2, 2);
         DataSource source = builder().store("main", pools("notes.1of2")).build().forKey(7);
 

@@ -87,7 +87,8 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
                     group.who() + " cannot log in to store " + store + ": " + group.loginFailure(),
                     "give the role the same password there, and let the routers in"));
         }
-        List<Integer> links = DatabaseName.parse(group.database()).links(dataset.slicing(), dataset.store().name());
+        List<Integer> links = DatabaseName.parse(group.database())
+                .links(dataset.slicing(), dataset.store().name());
         if (links.stream()
                                 .map(link -> dataset.slicing().link(link).to())
                                 .distinct()

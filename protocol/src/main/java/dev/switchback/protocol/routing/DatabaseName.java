@@ -1,12 +1,11 @@
 package dev.switchback.protocol.routing;
 
-import java.util.Objects;
 import dev.switchback.protocol.ProblemException;
-import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -47,7 +46,7 @@ public record DatabaseName(
         return links(routes.slicing(), routes.layouts().get(0).store());
     }
 
-    /** @param oldStore the store that {@code slicing} is of */
+    /** The same, by the slicing of {@code oldStore}. */
     public List<Integer> links(Slicing slicing, String oldStore) {
         if (part instanceof Value value) {
             try {
@@ -67,7 +66,8 @@ public record DatabaseName(
                 : !store.equals(oldStore);
         Slicing meant = ruleOfShares(slicing, ofNewStore, share.of());
         return all.stream()
-                .filter(number -> overlaps(share, meant, slicing, slicing.link(number).from())
+                .filter(number -> overlaps(
+                                share, meant, slicing, slicing.link(number).from())
                         && overlaps(share, meant, target, slicing.link(number).to()))
                 .toList();
     }

@@ -38,10 +38,12 @@ final class Destinations {
     }
 
     boolean isShardOf(StoreSpec store, Destination.Server server) {
-        return store.shards().stream().map(url -> servers.computeIfAbsent(url, this::serverAt)).anyMatch(server::overlaps);
+        return store.shards().stream()
+                .map(url -> servers.computeIfAbsent(url, this::serverAt))
+                .anyMatch(server::overlaps);
     }
 
-/** A type that has been dropped stays, since a session may still know it by that number. */
+    /** A type that has been dropped stays, since a session may still know it by that number. */
     void learnTypes(Destination.Server server, String hexNamesByOid) {
         Map<Integer, String> known = typesAt(server);
         Json.MAPPER

@@ -21,7 +21,8 @@ record GateEntry(
         boolean checksEveryCommit,
         @Nullable LayoutId layout,
         boolean old,
-        boolean givesAlibis, boolean tellsCopies,
+        boolean givesAlibis,
+        boolean tellsCopies,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {

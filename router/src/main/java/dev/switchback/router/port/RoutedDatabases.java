@@ -14,12 +14,22 @@ public final class RoutedDatabases implements Databases {
     private final Shared shared;
 
     /** What all of a router's sessions have in common. */
-    record Shared(PortFleet cluster, Destinations destinations, Settlements settlements, LinkQuestions questions, Neighbours neighbours) {}
+    record Shared(
+            PortFleet cluster,
+            Destinations destinations,
+            Settlements settlements,
+            LinkQuestions questions,
+            Neighbours neighbours) {}
 
     /** @param environment for libpq's variables of TLS */
     public RoutedDatabases(PortFleet cluster, Map<String, String> environment) {
         Destinations destinations = new Destinations(environment);
- this.shared = new Shared(cluster, destinations, new Settlements(cluster), new LinkQuestions(cluster), new Neighbours(cluster, destinations));
+        this.shared = new Shared(
+                cluster,
+                destinations,
+                new Settlements(cluster),
+                new LinkQuestions(cluster),
+                new Neighbours(cluster, destinations));
     }
 
     @Override

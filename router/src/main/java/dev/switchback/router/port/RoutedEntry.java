@@ -1,13 +1,13 @@
 package dev.switchback.router.port;
 
-import dev.switchback.router.sql.Destination;
-import java.util.Map;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutedEntry implements Entry {
     private final String dataset;
     private final Destination.Server server;
-private final GateEntry admission;
+    private final GateEntry admission;
     private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
@@ -28,12 +28,14 @@ private final GateEntry admission;
 
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
-            String dataset, Destination.Server server, GateEntry admission,
+            String dataset,
+            Destination.Server server,
+            GateEntry admission,
             List<GateEntry.LinkState> mirrored,
             String pass,
             RoutedDatabases.Shared shared) {
         this.dataset = dataset;
-this.server = server;
+        this.server = server;
         this.admission = admission;
         this.mirrored = mirrored;
         this.shared = shared;
@@ -136,7 +138,8 @@ this.server = server;
 
     private CompletableFuture<Boolean> vouchFor(Map<String, List<GateEntry.LinkState>> linksByDataset) {
         return linksByDataset.entrySet().stream()
-                .flatMap(each -> each.getValue().stream().map(link -> shared.questions().vouch(each.getKey(), link)))
+                .flatMap(each ->
+                        each.getValue().stream().map(link -> shared.questions().vouch(each.getKey(), link)))
                 .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
     }

@@ -30,7 +30,7 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("copies_read(ARRAY['" + String.join("', '", datasets) + "'])");
     }
 
-String beforeCommit() {
+    String beforeCommit() {
         return "SELECT " + function("before_commit()");
     }
 

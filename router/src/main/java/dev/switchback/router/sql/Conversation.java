@@ -333,7 +333,7 @@ final class Conversation implements Transactions.Host {
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
-transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY;
+        transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY;
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();

@@ -96,12 +96,13 @@ public interface Entry {
      * Null unless another dataset is moving to this database. It fails if the open transaction has used that one's tables while they are
      * only a copy, and otherwise gives one text. It takes a snapshot.
      */
-    @Nullable String copiesReadSql();
+    @Nullable
+    String copiesReadSql();
 
     /** As {@link #vouch}, for what that text names. */
     CompletableFuture<Boolean> vouchForCopies(String read);
 
-/** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
+    /** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
     String outwaitOrphansSql();
 
     /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */

@@ -18,7 +18,8 @@ final class OtherCopies {
      *
      * @param skipped one of the client's statements has failed. The server is quiet then, as it is for {@code refused}.
      */
-    static void check(Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
+    static void check(
+            Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
         String sql = transaction.hasUncheckedReads ? transaction.entry.copiesReadSql() : null;
         transaction.hasUncheckedReads = false;
         if (sql == null) {

@@ -29,7 +29,7 @@ final class Transaction {
     }
 
     final Loop loop;
-final Upstream server;
+    final Upstream server;
     final Entry entry;
     final Clearance clearance;
     final List<String> notes = new ArrayList<>(0);
@@ -49,8 +49,8 @@ final Upstream server;
 
     boolean hasRun;
 
-/** See {@link OtherCopies}. */
-boolean hasUncheckedReads;
+    /** See {@link OtherCopies}. */
+    boolean hasUncheckedReads;
 
     /** If not, a statement of the port's might take it too early for a SET TRANSACTION or a LOCK. */
     boolean hasSnapshot;
@@ -68,7 +68,7 @@ boolean hasUncheckedReads;
 
     Transaction(Loop loop, Upstream server, Entry entry, Stage stage) {
         this.loop = loop;
-this.server = server;
+        this.server = server;
         this.entry = entry;
         this.clearance = new Clearance(loop, entry);
         this.stage = stage;
@@ -82,9 +82,13 @@ this.server = server;
         return stage == Stage.GIVEN_UP;
     }
 
-    void unlessGivenUp(Runnable then) { if (!isGivenUp()) { then.run(); } }
+    void unlessGivenUp(Runnable then) {
+        if (!isGivenUp()) {
+            then.run();
+        }
+    }
 
-private boolean mayHaveCommitted() {
+    private boolean mayHaveCommitted() {
         return switch (stage) {
             case OPEN -> false;
             case BARE, COMMITTING, LANDING -> hasRun;

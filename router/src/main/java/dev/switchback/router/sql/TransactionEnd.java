@@ -173,8 +173,6 @@ final class TransactionEnd {
         });
     }
 
-    
-
     /** For a transaction that needs no word of the other store's first. */
     void sendCommit() {
         List<Answer> steps = new ArrayList<>(3);

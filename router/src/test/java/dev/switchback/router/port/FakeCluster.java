@@ -54,7 +54,8 @@ final class FakeCluster implements PortFleet {
     @Override
     public RoutingTable routes() {
         DatasetRoutes orders = new DatasetRoutes(
-                epoch, slicing,
+                epoch,
+                slicing,
                 List.of(
                         new DatasetRoutes.LayoutName(OLD, "original", "main"),
                         new DatasetRoutes.LayoutName(NEW, "widen", "wide", abandoned)),

@@ -1,6 +1,5 @@
 package dev.switchback.router.port;
 
-import dev.switchback.protocol.data.PortRequest;
 import static dev.switchback.router.port.FakeCluster.NEW;
 import static dev.switchback.router.port.FakeCluster.OLD;
 import static dev.switchback.router.port.FakeCluster.servedBy;
@@ -11,6 +10,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.Verdict;
 import dev.switchback.router.sql.Database;
@@ -84,13 +84,15 @@ class RoutedDatabasesTest {
         assertThat(enter("orders.wide", false, false, true)).isNull();
         cluster.answer(new DataReply.Pass(pass));
 
-        CompletableFuture<Boolean> vouched = enter("orders.wide", false, false, true).vouch();
+        CompletableFuture<Boolean> vouched =
+                enter("orders.wide", false, false, true).vouch();
 
         assertThat(((PortRequest) cluster.serve()).link()).isOne();
         assertThat(vouched).isCompletedWithValue(true);
     }
 
-@Test void onlyADetachAbandonsAStore() {
+    @Test
+    void onlyADetachAbandonsAStore() {
         Database pinned = databases.named("orders.0.wide");
         assertThat(pinned.hasAbandoned(pinned.destination())).isFalse();
 
@@ -204,9 +206,14 @@ class RoutedDatabasesTest {
                 null,
                 false,
                 old ? OLD : NEW,
-                old, true, true, 0,
+                old,
+                true,
+                true,
+                0,
                 old ? null : Token.hashOf(pass),
-                IntStream.range(0, open.length).mapToObj(link -> new GateEntry.LinkState(link, open[link], false, EPOCHS)).toList());
+                IntStream.range(0, open.length)
+                        .mapToObj(link -> new GateEntry.LinkState(link, open[link], false, EPOCHS))
+                        .toList());
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
     }
 

@@ -27,7 +27,10 @@ class OtherCopiesTest extends PortFixture {
         store.turn(mode);
         try (RawClient client = client()) {
             for (String sql : new String[] {
-                "TABLE copied", "BEGIN; TABLE copied", "BEGIN; COPY copied TO STDOUT", "BEGIN; TABLE copied; ROLLBACK",
+                "TABLE copied",
+                "BEGIN; TABLE copied",
+                "BEGIN; COPY copied TO STDOUT",
+                "BEGIN; TABLE copied; ROLLBACK",
                 "BEGIN; INSERT INTO notes SELECT 1, pay FROM copied; COMMIT"
             }) {
                 assertThat(client.ask(sql)).as(sql).contains("SB421").doesNotContain("stale");

@@ -22,7 +22,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
-volatile String copiesReadSql;
+    volatile String copiesReadSql;
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -205,11 +205,18 @@ volatile String copiesReadSql;
             return call("vouch", true);
         }
 
-        @Override public String copiesReadSql() { return copiesReadSql; }
+        @Override
+        public String copiesReadSql() {
+            return copiesReadSql;
+        }
 
-@Override public CompletableFuture<Boolean> vouchForCopies(String read) { return call("vouchForCopies", true); }
+        @Override
+        public CompletableFuture<Boolean> vouchForCopies(String read) {
+            return call("vouchForCopies", true);
+        }
 
-@Override public String outwaitOrphansSql() {
+        @Override
+        public String outwaitOrphansSql() {
             return outwaitOrphansSql;
         }
 

@@ -101,13 +101,16 @@ class BlockFitTest {
 
     @ParameterizedTest
     @CsvSource({"1, 2, true", "2, 1, true", "3, 2, true", "2, 2, false"})
-    void aServerThatDrawsForSeveralLinksRulesOutACanary(int oldShards, int newShards, boolean rulesOut) throws SQLException {
+    void aServerThatDrawsForSeveralLinksRulesOutACanary(int oldShards, int newShards, boolean rulesOut)
+            throws SQLException {
         try (PlanningRig rig = new PlanningRig(resharding(oldShards, oldShards, 1, newShards, "modulo"))) {
-            assertThat(rig.plan().warnings().stream().anyMatch(warning -> warning.code().equals("no_canary"))).isEqualTo(rulesOut);
+            assertThat(rig.plan().warnings().stream()
+                            .anyMatch(warning -> warning.code().equals("no_canary")))
+                    .isEqualTo(rulesOut);
         }
     }
 
-/** The old shards' sequences start that far {@code apart}. */
+    /** The old shards' sequences start that far {@code apart}. */
     private static ObjectNode resharding(int oldShards, int increment, int apart, int newShards, String rule) {
         ObjectNode spec = (ObjectNode)
                 Json.MAPPER.readTree("""

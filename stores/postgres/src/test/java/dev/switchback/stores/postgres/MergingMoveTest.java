@@ -106,7 +106,8 @@ class MergingMoveTest {
         }
     }
 
-@Test void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
+    @Test
+    void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
         rig = new MoveRig(
                 "CREATE TABLE box (id integer PRIMARY KEY, code text UNIQUE); INSERT INTO box VALUES (1, 'a')",
                 Json.MAPPER.readTree("{\"box\": [\"id\"]}"));

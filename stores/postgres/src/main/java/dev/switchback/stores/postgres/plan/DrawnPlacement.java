@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -29,7 +29,7 @@ record DrawnPlacement(Slicing old, Slicing next, List<SequenceState> states) {
     /** Only a remainder lets shards take turns in one block. Where no old shard draws its own ids, nothing can rest on that. */
     void requireOwnIds(Refusals refusals) {
         String name = states.getFirst().name();
-        
+
         if (next.shards() > 1
                 && next.rule() != Placement.Rule.MODULO
                 && IntStream.range(0, states.size()).anyMatch(this::drawsItsOwn)
@@ -64,7 +64,7 @@ record DrawnPlacement(Slicing old, Slicing next, List<SequenceState> states) {
         return states.stream().allMatch(state -> declaration().isIn(state.comment()));
     }
 
-private boolean drawsItsOwn(int shard) {
+    private boolean drawsItsOwn(int shard) {
         return states.get(shard)
                 .values()
                 .limit(VALUES_TRIED)
