@@ -352,6 +352,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [After cutover, triggers did not do what the foreign keys would](stand-ins-were-not-the-keys.md)
 - [`rollback` exited 0, or was barred, while SQL stayed on the new table](swap-back-never-ends.md)
 - [A swap left roles with rights that they should not have](swap-widens-rights.md)
+- [A swap changed more than `ALTER TABLE` would](swap-changed-more-than-alter-table.md)
+- [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
 - [A rollback reverted what was loaded with our triggers off](rollback-reverted-a-load.md)
 - [An extension's rows, and a new table's, were left behind](tables-outside-a-group.md)
 - [A terminated statement ran again in the next store](terminated-statement-ran-again.md)

@@ -74,6 +74,28 @@ class WayBackTest {
                 .contains("red");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE orders RENAME CONSTRAINT orders_pkey TO pk; ALTER TABLE orders RENAME CONSTRAINT once TO uq; ALTER INDEX by_status RENAME TO ix",
+                "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD CONSTRAINT pk PRIMARY KEY (id) INCLUDE (total)",
+                "ALTER TABLE orders ADD token uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE, ADD seen date DEFAULT current_date, ADD n serial, ADD m int GENERATED ALWAYS AS IDENTITY",
+                "REVOKE ALL ON switchbacknew_things.orders FROM application"
+            })
+    void noSuchChangeBarsTheWayBackOrForth(String change) throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(change);
+        List<String> changed = rig.database.texts(DEFINITIONS);
+        String rows = "SELECT o::text FROM orders o ORDER BY id";
+        List<String> before = rig.database.texts(rows);
+
+        assertThat(rig.rollBack().database.texts(DEFINITIONS)).isEqualTo(changed);
+        assertThat(keyType()).isEqualTo("integer");
+        assertThat(rig.database.texts(rows)).isEqualTo(before);
+        rig.database.write("UPDATE orders SET total = total");
+
+        assertThat(rig.verify().cutOver().database.texts(DEFINITIONS)).isEqualTo(changed);
+    }
+
     @Test
     void aSplitsOldTableGetsWhatOnlyTheNewOneGot() throws SQLException {
         rig.migrate(rig.draft("ALTER TABLE orders SPLIT (total) INTO totals"))
@@ -156,7 +178,8 @@ class WayBackTest {
     @Test
     void rulesAreAlsoCarriedBesideWhatAmendRefuses() throws SQLException {
         rig.migrate(rig.draft(WIDEN)).database.alter(CHANGES + """
-                ; ALTER TABLE orders RENAME note TO memo; ALTER TABLE orders ADD note integer NOT NULL DEFAULT random()""");
+                ; ALTER TABLE orders RENAME note TO memo; ALTER TABLE orders ADD note integer NOT NULL DEFAULT random();
+                ALTER TABLE orders ADD twice integer GENERATED ALWAYS AS (total * 2) STORED""");
         List<String> changed = rig.database.texts(DEFINITIONS);
 
         assertThat(rig.discard().database.texts(DEFINITIONS)).isEqualTo(changed);
@@ -166,8 +189,9 @@ class WayBackTest {
     void addedColumnsFindTheirRowsByAKeyThatPrintsOtherwise() throws SQLException {
         rig.migrate(rig.draft(
                 "SET TimeZone = 'Asia/Tokyo';" + WIDEN + "; ALTER TABLE visits ALTER began TYPE timestamptz"));
-        rig.database.alter(
-                "ALTER TABLE visits ADD host text, ADD seen timestamptz DEFAULT now(); UPDATE visits SET host = 'Bo'");
+        rig.database.alter("""
+                ALTER TABLE visits ADD host text, ADD seen timestamptz DEFAULT now(), ADD twice integer GENERATED ALWAYS AS (id * 2) STORED;
+                UPDATE visits SET host = 'Bo'""");
 
         assertThat(rig.discard().database.texts("SELECT host FROM visits WHERE seen IS NOT NULL"))
                 .containsExactly("Bo");

@@ -103,18 +103,9 @@ public record Table(
                     ownsSequence || other.ownsSequence ? other.defaultValue : defaultValue);
         }
 
-        public Column allowingNull() {
-            return new Column(
-                    name,
-                    type,
-                    baseType,
-                    collation,
-                    deterministic,
-                    false,
-                    generated,
-                    alwaysIdentity,
-                    ownsSequence,
-                    defaultValue);
+        /** With no NOT NULL, default or sequence. */
+        public Column bare() {
+            return new Column(name, type, baseType, collation, deterministic, false, generated, false, false, null);
         }
 
         public String quoted() {

@@ -65,8 +65,8 @@ public record Alteration(
             this(inOldStore, table, column, null);
         }
 
-        public AddedColumn allowingNull() {
-            return new AddedColumn(inOldStore, table, column.allowingNull(), filler);
+        public AddedColumn bare() {
+            return new AddedColumn(inOldStore, table, column.bare(), filler);
         }
 
         public String statement() {

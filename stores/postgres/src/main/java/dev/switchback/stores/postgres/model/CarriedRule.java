@@ -63,6 +63,7 @@ public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step
             case "u" ->
                 List.of(new Step(alter + "ADD CONSTRAINT " + name + " UNIQUE USING INDEX " + name + ";", false));
             case "c" -> check(alter, name, Objects.requireNonNull(found.definition()));
+            case "d" -> List.of(new Step(alter + "ALTER " + name + " SET DEFAULT " + found.definition() + ";", false));
             case "n" -> {
                 List<Step> proof = check(alter, PROOF, "CHECK (" + name + " IS NOT NULL)");
                 yield List.of(

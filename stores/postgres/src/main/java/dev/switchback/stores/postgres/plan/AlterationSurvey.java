@@ -137,7 +137,7 @@ final class AlterationSurvey {
                 .distinct()
                 .forEach(this::refuseUnlessAdded);
         shards.stream()
-                .flatMap(shard -> shard.added().stream())
+                .flatMap(shard -> shard.added().stream().filter(added -> !isHalfMadeTwin(added, shard)))
                 .distinct()
                 .forEach(added -> take(
                         added, shards.stream().allMatch(shard -> shard.added().contains(added))));
@@ -225,7 +225,13 @@ final class AlterationSurvey {
                         request.store(), (session, _) -> CarriedRules.ofNamedTables(session, names, List.of(pair)))
                 .stream()
                 .flatMap(List::stream);
-        for (Rule rule : Stream.of(known, noted, gained.stream())
+        Stream<Rule> defaults = inspector
+                .onEveryShard(
+                        request.store(),
+                        (session, _) -> new WaitingRules(session, pair, List.copyOf(columns)).lackedDefaults())
+                .stream()
+                .flatMap(List::stream);
+        for (Rule rule : Stream.of(known, noted, defaults, gained.stream())
                 .flatMap(each -> each)
                 .distinct()
                 .toList()) {
@@ -387,6 +393,7 @@ final class AlterationSurvey {
                         seen.definitions().stream()
                                 .filter(each -> !isAnnexed.test(each.holder()))
                                 .toList(),
+                        seen.gainedRules(),
                         Facts.agreedKeys(session, names)));
     }
 
@@ -424,15 +431,9 @@ final class AlterationSurvey {
         Column column = added.column();
         String label = added.table() + "." + column.name();
         boolean shared = request.move() == null && kept.containsKey(added.table());
-        // As frameworks add a required column. The waiting table gets its NOT NULL once it has the values.
-        boolean requiredLater = isOnEveryShard
-                && column.notNull()
-                && column.defaultValue() == null
-                && oldTables.contains(added.table())
-                && twins.containsKey(added.table());
+        boolean startsBare = isOnEveryShard && hasABareTwin(added);
         boolean plain = !column.generated()
-                && !column.ownsSequence()
-                && (added.filler() != null || startsAlike(column) || requiredLater);
+                && (startsBare || (!column.ownsSequence() && (added.filler() != null || startsAlike(column))));
         if (!shared && !plain) {
             refusals.add(
                     CODE,
@@ -440,8 +441,7 @@ final class AlterationSurvey {
                             + " must allow NULL or have a constant default, or the rows that exist would differ between the layouts",
                     "change its default until contract, or drop it");
         }
-        for (AddedColumn each : Stream.concat(
-                        Stream.of(added), twinOf(requiredLater ? added.allowingNull() : added).stream())
+        for (AddedColumn each : Stream.concat(Stream.of(added), twinOf(startsBare ? added.bare() : added).stream())
                 .toList()) {
             if (columns.stream().anyMatch(other -> isSamePlace(each, other) && !other.equals(each))) {
                 refusals.add(
@@ -451,6 +451,17 @@ final class AlterationSurvey {
             }
             columns.add(each);
         }
+    }
+
+    /** The waiting table gets such a column's default and NOT NULL once it has the values. */
+    private boolean hasABareTwin(AddedColumn added) {
+        return !startsAlike(added.column()) && oldTables.contains(added.table()) && twins.containsKey(added.table());
+    }
+
+    /** As an amendment leaves it that was broken off. */
+    private boolean isHalfMadeTwin(AddedColumn added, OnShard shard) {
+        return shard.added().stream()
+                .anyMatch(named -> hasABareTwin(named) && twinOf(named.bare()).equals(Optional.of(added)));
     }
 
     private Optional<AddedColumn> twinOf(AddedColumn added) {

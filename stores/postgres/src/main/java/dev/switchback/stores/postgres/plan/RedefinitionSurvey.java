@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,12 @@ final class RedefinitionSurvey {
     private final List<Rule> rebuilt = new ArrayList<>();
 
     /** @param agreed the keys of the definitions that it had before */
-    record OnShard(boolean inOldStore, boolean gainedColumns, List<Redefined> changes, Set<FactKey> agreed) {}
+    record OnShard(
+            boolean inOldStore,
+            boolean gainedColumns,
+            List<Redefined> changes,
+            List<Redefined> gainedRules,
+            Set<FactKey> agreed) {}
 
     /** {@code kept} has the old tables that the new layout has as they are. */
     RedefinitionSurvey(
@@ -216,13 +222,33 @@ final class RedefinitionSurvey {
         FactKey key = new FactKey(replacement.staged(), change.kind(), change.name());
         String make = replacement.forWaitingTable(key, change.make());
         String now = change.now();
-        if (key.isRule() && now != null && now.startsWith("PRIMARY KEY")) {
-            // The mirror cannot do without it for a moment.
-            make += "ALTER TABLE %s ADD CONSTRAINT %s %s;".formatted(key.holder(), Sql.identifier(key.name()), now);
-        } else if (key.isRule()) {
+        // The mirror cannot do without a primary key for a moment.
+        Redefined primaryKey = key.isRule() ? primaryKeyAfter(change).orElse(null) : null;
+        if (primaryKey != null && Objects.equals(primaryKey.now(), change.was())) {
+            make = "ALTER TABLE %s RENAME CONSTRAINT %s TO %s;"
+                    .formatted(key.holder(), Sql.identifier(key.name()), Sql.identifier(primaryKey.name()));
+        } else if (primaryKey != null) {
+            make += "ALTER TABLE %s ADD CONSTRAINT %s %s;"
+                    .formatted(key.holder(), Sql.identifier(primaryKey.name()), primaryKey.now());
+        }
+        if (key.isRule() && !change.equals(primaryKey)) {
             now = null;
         }
         fresh.add(new Redefinition(number(), true, key, replacement.staged(), now, make, false));
+    }
+
+    /** The rule itself, or the one that has taken its place under another name. */
+    private Optional<Redefined> primaryKeyAfter(Redefined change) {
+        Stream<Redefined> successors = shards.stream()
+                .flatMap(shard -> shard.gainedRules().stream())
+                .filter(gained -> isPrimaryKey(change.was()) && gained.holder().equals(change.holder()));
+        return Stream.concat(Stream.of(change), successors)
+                .filter(rule -> isPrimaryKey(rule.now()))
+                .findFirst();
+    }
+
+    private static boolean isPrimaryKey(@Nullable String definition) {
+        return definition != null && definition.startsWith("PRIMARY KEY");
     }
 
     private void requireInTheOldTableToo(Replacement replacement, Redefined change) {

@@ -18,6 +18,24 @@ import java.util.UUID;
 
 /** Works out how a waiting table gets an index or a constraint that the table with its name has gained. */
 record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColumn> added) {
+    private static final String DEFAULT = "default of";
+
+    /** The computed defaults of the columns that have been added since the migration began. */
+    List<Rule> lackedDefaults() {
+        List<Table.Column> waiting =
+                new ArrayList<>(Table.require(session, pair.staged()).columns());
+        added.stream().filter(each -> each.table().equals(pair.staged())).forEach(each -> waiting.add(each.column()));
+        return Table.require(session, pair.table()).columns().stream()
+                .skip(pair.parts().stream()
+                        .filter(part -> part.label().startsWith("column "))
+                        .count())
+                .filter(column -> column.hasComputedDefault() && !column.generated())
+                .filter(column -> waiting.stream()
+                        .anyMatch(twin -> twin.name().equals(column.name()) && twin.defaultValue() == null))
+                .map(column -> new Rule(pair.staged(), DEFAULT, column.name()))
+                .toList();
+    }
+
     /** Empty if the rule has gone again, or does not suit the waiting table's types or partitions. The gates then decide. */
     List<CarriedRule> carrying(String kind, String name) {
         CarriedRule.Described gained = CarriedRule.Described.of(session, new Rule(pair.table(), kind, name))
@@ -29,7 +47,7 @@ record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColu
         CarriedRule whole = CarriedRule.of(new Rule(waiting.name(), kind, name), on(waiting, name, gained))
                 .or(() -> underTheLock(waiting, name, gained))
                 .orElse(null);
-        if (whole == null || !suits(waiting, gained)) {
+        if (whole == null || !(kind.equals(DEFAULT) || suits(waiting, gained))) {
             return List.of();
         }
         return whole.index() != null && waiting.partitioned() ? byPartitions(waiting, name, gained) : List.of(whole);

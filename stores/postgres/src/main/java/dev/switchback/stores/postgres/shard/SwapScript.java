@@ -29,6 +29,7 @@ final class SwapScript {
     private final Map<String, String> waitingNames;
     private final Handover before;
     private final List<Attachment> attached;
+    private final List<TableSwap.Dependent> dependents;
     /** What the waiting tables have, by the labels that it will have. */
     private final Map<String, Attachment> ofWaiting = new LinkedHashMap<>();
 
@@ -44,6 +45,7 @@ final class SwapScript {
         waitingNames = Staging.stagedNames(swap.replacements());
         before = Objects.requireNonNullElse(swap.expansion().handover(), Handover.NOT_YET);
         attached = ofWholeTables(swap.namedRelations());
+        dependents = before.swapped() ? swap.dependents() : List.of();
         for (Replacement each : swap.replacements()) {
             ofWholeTables(List.of(each.staged())).forEach(held -> ofWaiting.put(held.labelOn(each.table()), held));
         }
@@ -86,9 +88,8 @@ final class SwapScript {
                 .filter(each -> waitingNames.containsKey(each.table()) && moves(each))
                 .forEach(each -> script.add(drop(each)));
         swap.foreignKeys().forEach(key -> script.add(key.drop()));
-        if (!swap.views().isEmpty()) {
-            script.add("DROP VIEW " + Sql.list(swap.views(), TableSwap.View::name) + ";");
-        }
+        dependents.forEach(each -> script.add(Objects.toString(each.release(), "")));
+        swap.views().reversed().forEach(view -> script.add(view.drop()));
         swap.sequences().forEach(each -> script.add(each.release()));
         return Sql.script(script);
     }
@@ -128,10 +129,17 @@ final class SwapScript {
         }
         swap.replacements().forEach(each -> script.add(comments(each.table(), each.staged())));
         attached.forEach(each -> script.add(again(each)));
+        // A function's body may count on its caller's search path.
+        script.add("SET LOCAL check_function_bodies = off;");
+        dependents.forEach(each -> script.add(Objects.toString(each.take(), "")));
+        script.addAll(session.texts(Replacement.SCOPE.render("shard/swap_dependents#recompile"), (Object)
+                swap.namedRelations().toArray(String[]::new)));
         swap.foreignKeys().forEach(key -> script.add(key.add()));
         script.add(ofEachPair(Replacement.SCOPE.render("shard/swap#publications")));
         script.add(UnvalidatedKeys.remember(names, swap));
         script.add(swap.rights().passOn(session));
+        swap.storedNumbers().forEach(each -> script.add(each.follow(names)));
+        swap.views().forEach(view -> script.add(view.fill()));
         // Last, because the statements above may need them.
         Stream.concat(swap.namedRelations().stream(), identities.stream())
                 .forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
@@ -147,7 +155,9 @@ final class SwapScript {
                     case TRIGGER -> !attachment.name().equals(INDEX_GUARD);
                     case STATISTICS -> !hasNamesake;
                     case CHECK -> !attachment.valid() && !hasNamesake;
-                    case UNIQUE, INDEX, FOREIGN_KEY -> false;
+                    // A materialized view's.
+                    case UNIQUE, INDEX -> !waitingNames.containsKey(attachment.table()) && attachment.valid();
+                    case FOREIGN_KEY -> false;
                 };
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiver the table that will have its table's name
  * @param standIns the partitions of the receiver, where that can take no key without a scan
  * @param namesake the definition of the key that the plan gave the receiver under this name
+ * @param actions the names of its triggers on the parent, by which it takes its turn among the other keys
  */
 record SwappedKey(
         String table,
@@ -33,7 +34,8 @@ record SwappedKey(
         List<String> holders,
         String receiver,
         List<String> standIns,
-        @Nullable String namesake) {
+        @Nullable String namesake,
+        List<String> actions) {
 
     /** It begins the comment of a partition's key, so that any dataset's swap knows that for its table's. */
     private static final String STANDS_IN = "switchback: its table gets this key once every partition has proved it. ";
@@ -81,10 +83,22 @@ record SwappedKey(
     String add() {
         if (!standIns.isEmpty()) {
             return Sql.lines(
-                    standIns,
-                    each -> addTo(each, " NOT VALID") + commentOn(each, STANDS_IN + Objects.toString(comment, "")));
+                            standIns,
+                            each -> addTo(each, " NOT VALID")
+                                    + commentOn(each, STANDS_IN + Objects.toString(comment, "")))
+                    + keepPlace();
         }
-        return (namesake == null ? addWithoutScan() : "") + commentOn(table, comment);
+        return (namesake == null ? addWithoutScan() : "") + commentOn(table, comment) + keepPlace();
+    }
+
+    private String keepPlace() {
+        return actions.isEmpty() || !ownsParent
+                ? ""
+                : "DO "
+                        + Sql.literal(template()
+                                .with("actions", Sql.textArray(actions))
+                                .render("shard/swap_keys#keep_place"))
+                        + ";";
     }
 
     private String addWithoutScan() {
@@ -100,7 +114,10 @@ record SwappedKey(
 
     /** The body of a block for when the stand-ins are valid. */
     String takeOver() {
-        return template().with("comment", commentOn(table, comment)).render("shard/swap_keys#take_over");
+        return template()
+                .with("comment", commentOn(table, comment))
+                .with("keepPlace", keepPlace())
+                .render("shard/swap_keys#take_over");
     }
 
     private SqlTemplate template() {

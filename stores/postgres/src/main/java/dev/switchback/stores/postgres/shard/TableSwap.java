@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -32,15 +33,35 @@ record TableSwap(
         List<SwappedKey> foreignKeys,
         List<Sequence> sequences) {
 
-    record View(String name, String owner, String sql) {
+    record View(String name, String owner, boolean materialized, boolean populated, String sql) {
         String label() {
             return "view " + name;
         }
 
         String giveToOwner() {
-            return "ALTER VIEW " + name + " OWNER TO " + owner + ";";
+            return "ALTER " + keyword() + name + " OWNER TO " + owner + ";";
+        }
+
+        String drop() {
+            return "DROP " + keyword() + name + ";";
+        }
+
+        /** It runs as the view's owner, and so needs every right and policy in place. */
+        String fill() {
+            return materialized && populated ? "REFRESH MATERIALIZED VIEW " + name + ";" : "";
+        }
+
+        private String keyword() {
+            return materialized ? "MATERIALIZED VIEW " : "VIEW ";
         }
     }
+
+    /** Any other object that depends on the named tables or their views. Its statements are as a sequence's, if it can be made again. */
+    record Dependent(
+            String label,
+            boolean replicates,
+            @Nullable String release,
+            @Nullable String take) {}
 
     /** {@code release} comes before the tables trade places, and {@code take} after. */
     record Sequence(String name, boolean identity, String release, String take) {}
@@ -130,6 +151,26 @@ record TableSwap(
         return ((attempt.number() + attempt.number() / 4) % 2 == 0 ? lockViews() : "")
                 + datasetShard.sequencesFirst(
                         sequences.stream().map(Sequence::name).toList(), attempt);
+    }
+
+    List<Dependent> dependents() {
+        String[] going = Stream.concat(
+                        replacements.stream().map(Replacement::staged),
+                        expansion.dropped().stream()
+                                .filter(each -> each.column() == null)
+                                .map(DropTarget::table))
+                .toArray(String[]::new);
+        return session.records(
+                Replacement.SCOPE
+                        .with("remade", Replacement.SCOPE.render("shard/swap_dependents#remade"))
+                        .render("shard/swap_dependents#dependents"),
+                Dependent.class,
+                Replacement.oldTables(replacements),
+                going);
+    }
+
+    List<StoredNumbers> storedNumbers() {
+        return StoredNumbers.of(session, namedRelations());
     }
 
     SwappedRights rights() {

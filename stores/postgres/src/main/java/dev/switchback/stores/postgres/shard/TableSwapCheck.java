@@ -5,7 +5,6 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -22,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Finds what a {@link TableSwap} would lose or stumble on. {@code plan} refuses that, and cutover's gate and each swap ask again. */
 public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
@@ -46,22 +44,12 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
     List<Blocker> blockers() {
         List<Blocker> blockers = new ArrayList<>();
         Object tables = Replacement.oldTables(tableSwap.replacements());
-        String[] going = Stream.concat(
-                        tableSwap.replacements().stream().map(Replacement::staged),
-                        expansion.dropped().stream()
-                                .filter(each -> each.column() == null)
-                                .map(DropTarget::table))
-                .toArray(String[]::new);
-        blockers.addAll(session()
-                .query(
-                        Replacement.SCOPE.render("shard/replace#uncarried"),
-                        row -> Blocker.of(
-                                CODE,
-                                row.getString(1) + " cannot be carried to the " + (expansion.swapped() ? "old" : "new")
-                                        + " table",
-                                row.getBoolean(2) ? ABOUT_REPLICATION : "drop it, and make it again after " + step()),
-                        tables,
-                        going));
+        tableSwap.dependents().stream()
+                .filter(each -> each.take() == null || !expansion.swapped())
+                .forEach(each -> blockers.add(Blocker.of(
+                        CODE,
+                        each.label() + " cannot be carried to the " + (expansion.swapped() ? "old" : "new") + " table",
+                        each.replicates() ? ABOUT_REPLICATION : "drop it, and make it again after " + step())));
         session()
                 .texts(Replacement.SCOPE.render("shard/replace#beyond_our_rights"), tables)
                 .forEach(fact -> blockers.add(Blocker.of(
@@ -181,6 +169,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
             }
         }
         session().execute("ROLLBACK TO trial; RELEASE trial");
+        tableSwap.storedNumbers().forEach(each -> each.requireWritable(session()));
     }
 
     /** Each has a schema to itself, because a view's text names its tables' columns without their schemas. */

@@ -56,6 +56,7 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         Refusals.throwIfAny(repair(orders, attempt).stream().toList());
         try {
             try (Session session = datasetShard.server().background()) {
+                session.execute(datasetShard.names().template().render("shard/way_back#agree_to_overwritten"));
                 DeferredDrops.requireDrops(session, datasetShard.names());
             }
             new RenamedColumns(datasetShard, orders, migration).carry(attempt);

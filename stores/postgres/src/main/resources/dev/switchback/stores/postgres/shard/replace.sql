@@ -181,16 +181,20 @@ WITH RECURSIVE reach(id, depth) AS (
   SELECT v.oid, depth + 1
   FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.classid) = ('pg_class'::regclass, reach.id, 'pg_rewrite'::regclass)
   JOIN pg_rewrite r ON r.oid = d.objid AND r.rulename = '_RETURN' AND r.ev_class <> reach.id
-  JOIN pg_class v ON v.oid = r.ev_class AND v.relkind = 'v' AND v.relpersistence = 'p' JOIN pg_namespace n ON n.oid = v.relnamespace
+  JOIN pg_class v ON v.oid = r.ev_class AND v.relkind IN ('v', 'm') AND v.relpersistence = 'p' JOIN pg_namespace n ON n.oid = v.relnamespace
   WHERE n.nspname !~ ${ours} AND depth < 100)
 
 -- name: views
 -- Each after those that it reads. A view must be made afresh, because CREATE OR REPLACE cannot change a column's type.
 ${reach}
-SELECT v.oid::regclass AS name, v.relowner::regrole AS owner,
-       format('CREATE VIEW %s (%s)%s AS %s', v.oid::regclass,
-              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = v.oid),
-              ' WITH (' || array_to_string(v.reloptions, ', ') || ')', pg_get_viewdef(v.oid))
+SELECT v.oid::regclass AS name, v.relowner::regrole AS owner, v.relkind = 'm' AS materialized, v.relispopulated AS populated,
+       format(CASE v.relkind WHEN 'm' THEN 'CREATE MATERIALIZED VIEW %s (%s)%s AS %s WITH NO DATA;' ELSE 'CREATE VIEW %s (%s)%s AS %s;' END,
+              v.oid::regclass,
+              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = v.oid AND attnum > 0),
+              concat((SELECT ' USING ' || quote_ident(amname) FROM pg_am WHERE oid = v.relam),
+                     ' WITH (' || array_to_string(v.reloptions, ', ') || ')',
+                     (SELECT ' TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = v.reltablespace)),
+              rtrim(pg_get_viewdef(v.oid), ';'))
        || coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I SET DEFAULT %s;', v.oid::regclass, attname, pg_get_expr(adbin, adrelid)), '')
                     FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = v.oid), '') AS sql
 FROM (SELECT id, max(depth) AS depth FROM reach GROUP BY id) r JOIN pg_class v ON v.oid = r.id
@@ -208,31 +212,6 @@ UNION ALL SELECT format('constraint %I', conname), pg_get_constraintdef(oid), co
 UNION ALL SELECT format('index %I', c.relname), CASE WHEN indisunique THEN 'UNIQUE' ELSE '' END || substring(pg_get_indexdef(c.oid) FROM ' USING .*'), indisunique
           FROM t, pg_index JOIN pg_class c ON c.oid = indexrelid
           WHERE indrelid = id AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid AND conrelid = id AND contype <> 'f')
-
--- name: uncarried
--- What hangs on the old tables or on the views over them, and would stop their drop or silently go with it.
-${reach},
-going AS (SELECT id FROM reach UNION
-          SELECT coalesce(relid, to_regclass(name)) FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true),
-needed(class, id) AS (
-  SELECT 'pg_class'::regclass, id FROM reach
-  UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id
-  UNION SELECT d.classid, d.objid FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, reach.id, 'i')
-        JOIN pg_sequence s ON d.classid = 'pg_class'::regclass AND s.seqrelid = d.objid)
-SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END,
-       false AS replicates
-FROM needed JOIN pg_depend d ON (d.refclassid, d.refobjid) = (needed.class, needed.id)
-LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (d.classid, d.objid)
-WHERE CASE d.deptype
-  WHEN 'n' THEN NOT EXISTS (SELECT FROM pg_depend own, going
-                            WHERE (own.classid, own.objid, own.refclassid, own.refobjid) = (d.classid, d.objid, 'pg_class'::regclass, going.id) AND own.deptype <> 'n')
-            AND NOT EXISTS (SELECT FROM pg_constraint k WHERE (k.tableoid, k.oid) = (d.classid, d.objid) AND k.contype = 'f')
-            AND NOT EXISTS (SELECT FROM pg_class v JOIN pg_namespace n ON n.oid = v.relnamespace WHERE v.oid = r.ev_class AND n.nspname ~ ${ours})
-  WHEN 'a' THEN d.classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_policy,pg_attrdef,pg_statistic_ext,pg_publication_rel}'::regclass[]) END
-UNION SELECT format('the %s security label of %s', provider, id::regclass), false FROM reach JOIN pg_seclabel ON (classoid, objoid) = ('pg_class'::regclass, id)
-UNION SELECT format('the subscription that writes %s', id::regclass), true FROM reach JOIN pg_subscription_rel ON srrelid = id
-UNION SELECT format('the place of %s in an extension', id::regclass), false FROM reach JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, id, 'e')
-ORDER BY 1
 
 -- name: beyond_our_rights
 ${reach}
@@ -343,5 +322,7 @@ FROM ${state}.unvalidated u WHERE to_jsonb(u) ->> 'statement' IS NOT NULL
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(u.relation) AND conname = u.name)
   AND EXISTS (SELECT FROM pg_constraint WHERE pg_partition_root(conrelid) = pg_partition_root(to_regclass(u.relation))
                 AND conname = u.name)
+UNION ALL
+SELECT to_jsonb(u) ->> 'statement' FROM ${state}.unvalidated u WHERE length(name) > 63
 UNION ALL
 SELECT 'ANALYZE ' || relation FROM ${state}.unvalidated WHERE name = '' AND to_regclass(relation) IS NOT NULL

@@ -118,6 +118,7 @@ SELECT sum(hashtextextended(version, 0))::text FROM hanging, LATERAL (
   UNION ALL SELECT concat(attrelid, xmin) FROM pg_attribute WHERE attrelid = ANY (ids) AND attnum > 0
   UNION ALL SELECT concat(oid, xmin) FROM pg_rewrite WHERE oid = ANY (ids)
   UNION ALL SELECT concat(oid, xmin) FROM pg_trigger WHERE oid = ANY (ids)
+  UNION ALL SELECT concat(oid, xmin) FROM pg_proc WHERE oid = ANY (ids)
   UNION ALL SELECT concat(oid, xmin) FROM pg_policy WHERE oid = ANY (ids)
   UNION ALL SELECT concat(oid, xmin) FROM pg_constraint WHERE oid = ANY (ids)
   UNION ALL SELECT concat(seqrelid, xmin) FROM pg_sequence WHERE seqrelid = ANY (ids)

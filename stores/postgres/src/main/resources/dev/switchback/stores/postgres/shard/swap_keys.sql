@@ -14,6 +14,8 @@ held AS (
 SELECT owner AS table, conname AS name, regexp_replace(pg_get_constraintdef(k.oid), ' NOT VALID$', '') AS definition,
        confrelid::regclass AS parent, convalidated OR stands_in OR (owner::text, conname::text) IN (${unproved}) AS valid, comment,
        (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = confrelid) AS owns_parent, holders, receiver, namesake,
+       ARRAY(SELECT split_part(tgname, ' ', 1) FROM pg_trigger
+             WHERE tgconstraint = k.oid AND starts_with(tgname, 'RI_ConstraintTrigger_a_') ORDER BY tgtype) AS actions,
        ARRAY(SELECT format('%s.%I', CASE c.relnamespace WHEN r.relnamespace THEN o.relnamespace ELSE c.relnamespace END::regnamespace, c.relname)
              FROM pg_partition_tree(receiver) t JOIN pg_class c ON c.oid = t.relid, pg_class r, pg_class o
              WHERE t.isleaf AND t.level > 0 AND r.oid = receiver AND o.oid = owner AND namesake IS NULL
@@ -35,8 +37,25 @@ BEGIN
   END IF;
 END
 
+-- name: keep_place
+-- The keys to a table act in the order of their triggers' names, which is that of their age. Stand-ins
+-- share a place, since a space sorts before any digit.
+DECLARE
+  _rename text;
+BEGIN
+  FOR _rename IN
+    SELECT format('ALTER TRIGGER %I ON %s RENAME TO %I', tgname, tgrelid::regclass,
+                  concat_ws(' ', (${actions})[row_number() OVER (PARTITION BY k.oid ORDER BY tgtype)], nullif(conrelid, ${table}::regclass)))
+    FROM pg_constraint k JOIN pg_trigger g ON tgconstraint = k.oid AND tgparentid = 0 AND starts_with(tgname, 'RI_ConstraintTrigger_a_')
+    WHERE conname = ${name} AND coalesce(pg_partition_root(conrelid), conrelid) = ${table}::regclass
+  LOOP
+    EXECUTE _rename;
+  END LOOP;
+END
+
 -- name: take_over
 ${proved}
+${keepPlace}
 ${comment}
 EXECUTE (SELECT concat(string_agg(format('COMMENT ON CONSTRAINT %I ON %s IS NULL;', conname, relid), ''))
          FROM pg_partition_tree(${table}) JOIN pg_constraint ON conrelid = relid AND conname = ${name} WHERE level > 0);

@@ -18,6 +18,14 @@ ORDER BY 1, 2, 3
 -- name: lost_names
 SELECT r ->> 'table' FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r WHERE to_regclass(r ->> 'table') IS NULL
 
+-- name: agree_to_overwritten
+-- The swap gives the waiting tables these as the named ones have them, so it does not matter what they have now.
+SELECT ${code}.agree(json_agg(r)) FROM (
+  SELECT holder, kind, name FROM ${code}.redefined
+  WHERE kind IN ('rights for', 'owner', 'policy', 'row security')
+    AND holder IN (SELECT r ->> 'staged' FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r)) r
+HAVING count(*) > 0
+
 -- name: unnumber
 -- An amendment that the controllers do not know must not pass for their next one, which a shard takes only once.
 UPDATE ${code}.carried SET amendment = ${amendment} WHERE amendment > ${amendment};

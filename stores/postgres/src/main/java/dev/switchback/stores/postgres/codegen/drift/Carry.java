@@ -125,7 +125,7 @@ public record Carry(Blueprint blueprint, Changes.Found changes) {
         return Sql.join(
                 " OR ",
                 added(table),
-                column -> blueprint.isOfAGroup() && column.hasComputedDefault()
+                column -> (blueprint.isOfAGroup() || blueprint.move() == null) && column.hasComputedDefault()
                         ? "num_nonnulls(t." + column.quoted() + ") > 0"
                         : FillCode.isNotDefault("t.", column));
     }

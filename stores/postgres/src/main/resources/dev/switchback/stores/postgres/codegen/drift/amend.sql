@@ -32,7 +32,7 @@ WHERE kind <> 'NOT NULL on' OR NOT EXISTS (SELECT FROM ${code}.changed_columns c
 ORDER BY 1, 2, 3
 
 -- name: describe_rule
--- No row if the table lacks the rule. The type is that of pg_constraint, or i for an index, or n for NOT NULL.
+-- No row if the table lacks the rule. The type is that of pg_constraint, or i for an index, n for NOT NULL, or d for a default.
 WITH asked AS (SELECT to_regclass(?) AS relation, ?::text AS kind, ?::text AS name),
 rule AS (
   SELECT contype::text AS type, convalidated AND NOT condeferrable AS plain, pg_get_constraintdef(c.oid) AS definition,
@@ -42,7 +42,10 @@ rule AS (
   SELECT 'i', indisvalid, NULL, indexrelid FROM asked, pg_index JOIN pg_class c ON c.oid = indexrelid
   WHERE kind = 'index' AND indrelid = relation AND relname = name
   UNION ALL
-  SELECT 'n', true, NULL, NULL FROM asked, pg_attribute WHERE kind = 'NOT NULL on' AND attrelid = relation AND attname = name AND attnotnull)
+  SELECT 'n', true, NULL, NULL FROM asked, pg_attribute WHERE kind = 'NOT NULL on' AND attrelid = relation AND attname = name AND attnotnull
+  UNION ALL
+  SELECT 'd', true, pg_get_expr(adbin, adrelid), NULL FROM asked, pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+  WHERE kind = 'default of' AND attrelid = relation AND attname = name)
 SELECT type, plain, definition, (pg_identify_object('pg_class'::regclass, index, 0)).identity AS index_name, pg_get_indexdef(index) AS index_definition,
        indisunique IS TRUE AS is_unique,
        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
