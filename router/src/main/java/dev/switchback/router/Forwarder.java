@@ -24,6 +24,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
+
+    private static final Set<String> NOT_SENT_AGAIN = Set.of(Budget.OVERLOADED, DataReply.RECORD_OVERLOADED, WhenDown.SUSPENDED);
 
     private final Vertx vertx;
     private final Routes routes;
@@ -228,7 +231,7 @@ final class Forwarder {
         }
 
         private void failed(Problem problem) {
-            if (problem.code().equals(Budget.OVERLOADED) || problem.code().equals(WhenDown.SUSPENDED)) {
+            if (NOT_SENT_AGAIN.contains(problem.code())) {
                 // Sending it again and again would multiply the load that the agent is shedding, or hold room through
                 // an outage.
                 result.fail(new ProblemException(problem));

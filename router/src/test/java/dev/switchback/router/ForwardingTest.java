@@ -107,6 +107,16 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void norIsAWriteToARecordThatHasTooManyWaiting() throws IOException {
+        start(patient());
+        agent.willAnswer(DataReply.failed(503, "record_overloaded", "too many"));
+
+        assertProblem(put(KEY), 503, "record_overloaded");
+        assertThat(agent.requests).hasSize(1);
+        assertThat(spareAgent.requests).isEmpty();
+    }
+
+    @Test
     void aRefusalIsPassedOnWithItsRoute() throws IOException {
         start(patient());
         agent.willAnswer(DataReply.failed(404, "not_found", "no such record"), DataReply.failed(422, "misfit", "no"));

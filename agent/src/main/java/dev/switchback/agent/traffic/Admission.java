@@ -42,6 +42,10 @@ public final class Admission {
         return new Admission(bytes, largeBodies, "index " + index);
     }
 
+    static int costOf(int bodyBytes) {
+        return Math.min(BUDGET_BYTES, REQUEST_OVERHEAD_BYTES + 2 * bodyBytes);
+    }
+
     /** Runs the call if there is room for it, and sheds it otherwise. */
     public CompletableFuture<DataReply> admit(int bodyBytes, Supplier<CompletableFuture<DataReply>> call) {
         return admit(bodyBytes, call, problem -> CompletableFuture.completedFuture(new DataReply.Failed(problem)));
@@ -69,7 +73,7 @@ public final class Admission {
 
     private <T> CompletableFuture<T> admit(
             int bodyBytes, Supplier<CompletableFuture<T>> call, Function<Problem, CompletableFuture<T>> shed) {
-        int cost = Math.min(BUDGET_BYTES, REQUEST_OVERHEAD_BYTES + 2 * bodyBytes);
+        int cost = costOf(bodyBytes);
         boolean large = bodyBytes > Payloads.SMALL_BYTES;
         if (!bytes.tryTake(owner, cost)) {
             return shed.apply(OVERLOADED);

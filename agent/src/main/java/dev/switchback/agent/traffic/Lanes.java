@@ -44,7 +44,7 @@ public final class Lanes {
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
-    private final Set<List<String>> busyKeys = new HashSet<>();
+    private final RecordLines records = new RecordLines(System.nanoTime());
     private int running;
     private long singlyUntilNanos = System.nanoTime();
 
@@ -61,10 +61,18 @@ public final class Lanes {
 
     /** If this throws, as it does while the agent stops, the router sends the request elsewhere, so it must not be queued. */
     public synchronized void submit(Pending pending) {
-        if (isFree(pending)) {
+        if (!records.hasRoomFor(pending)) {
+            pending.answer(DataReply.failed(
+                    503,
+                    DataReply.RECORD_OVERLOADED,
+                    "the record is sent more writes than it can take; nothing was applied"));
+            return;
+        }
+        if (records.isFree(pending)) {
             openLane();
         }
         queue.add(pending);
+        records.join(pending);
         if (gathering.isEnough(queue.size()) || goesAlone(pending)) {
             notifyAll();
         }
@@ -95,6 +103,7 @@ public final class Lanes {
             while (!queue.isEmpty() && due.test(queue.getFirst())) {
                 expired.add(queue.removeFirst());
             }
+            expired.forEach(records::leave);
         }
         expired.forEach(pending -> pending.answer(
                 DataReply.failed(503, "shard_busy", "the request waited too long for the shard, and was not sent")));
@@ -123,38 +132,19 @@ public final class Lanes {
 
     private synchronized void release(List<Pending> group) {
         gathering.ended(group.size(), queue.size());
-        List<Pending> held = new ArrayList<>();
         for (Pending pending : group) {
-            setBusy(pending, false);
-            if (!pending.released().isDone()) {
-                held.add(pending);
+            if (pending.released().isDone()) {
+                records.release(pending, System.nanoTime());
+            } else {
+                var _ = pending.released().thenRun(() -> releaseLate(pending));
             }
-        }
-        held.forEach(pending -> setBusy(pending, true));
-        for (Pending pending : held) {
-            var _ = pending.released().thenRun(() -> releaseLate(pending));
         }
     }
 
     private synchronized void releaseLate(Pending pending) {
-        setBusy(pending, false);
+        records.release(pending, System.nanoTime());
         openLane();
         notifyAll();
-    }
-
-    private void setBusy(Pending pending, boolean busy) {
-        for (List<String> key : pending.keys()) {
-            var _ = busy ? busyKeys.add(key) : busyKeys.remove(key);
-        }
-    }
-
-    private boolean isFree(Pending pending) {
-        for (List<String> key : pending.keys()) {
-            if (busyKeys.contains(key)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** The next group. With none, the lane has closed. */
@@ -172,9 +162,9 @@ public final class Lanes {
             taken.addAll(group);
             queue.removeIf(taken::contains);
         }
-        group.forEach(pending -> setBusy(pending, true));
+        records.hold(group, System.nanoTime());
         gathering.began(System.nanoTime());
-        if (!queue.isEmpty() && queue.stream().anyMatch(this::isFree)) {
+        if (!queue.isEmpty() && queue.stream().anyMatch(records::isFree)) {
             try {
                 openLane();
             } catch (RejectedExecutionException stopping) {
@@ -220,7 +210,7 @@ public final class Lanes {
         for (Iterator<Pending> waiting = queue.iterator();
                 waiting.hasNext() && group.size() < GROUP_REQUESTS && bytes < GROUP_BYTES; ) {
             Pending next = waiting.next();
-            boolean free = wanted.test(next) && isFree(next);
+            boolean free = wanted.test(next) && records.isFree(next);
             for (List<String> key : next.keys()) {
                 free &= !awaited.contains(key) && writes.getOrDefault(key, 0) < writesToOneRecord;
             }

@@ -15,6 +15,7 @@ import dev.switchback.stores.api.StoreException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,9 +24,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The routed reads and writes of one shard, or of one end of a link. */
@@ -127,7 +129,7 @@ public final class Traffic {
     public CompletableFuture<DataReply> list(ListRequest request) {
         Pending pending = Pending.of(List.of());
         return admission.admit(0, () -> {
-            inTurn(lists, pending, () -> Optional.of(page(request)));
+            onceInTurn(lists, pending, () -> page(request));
             return pending.reply();
         });
     }
@@ -194,7 +196,8 @@ public final class Traffic {
                 readApartUntilNanos = System.nanoTime() + READ_APART_FOR.toNanos();
                 group.forEach(this::readApart);
             } else if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
-                halves(group, this::read);
+                read(group.subList(0, group.size() / 2));
+                read(group.subList(group.size() / 2, group.size()));
             } else {
                 group.forEach(pending -> pending.answer(failedRead(e)));
             }
@@ -202,13 +205,27 @@ public final class Traffic {
     }
 
     private void write(List<Pending> group) {
+        // A record's writes stay together, or they would wait for each other's locks, and each pay for a commit.
+        List<Pending> left = tryToWrite(group, GROUP_ROW_WAIT);
+        left.stream()
+                .collect(Collectors.groupingBy(Pending::keys, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .forEach(this::writeApart);
+    }
+
+    /** Answers what it can, and gives the writes that met a lock, which have not been applied. */
+    private List<Pending> tryToWrite(List<Pending> group, Duration rowWait) {
         try {
-            List<CompletableFuture<DataReply>> replies = send(group, GROUP_ROW_WAIT);
+            List<CompletableFuture<DataReply>> replies = send(group, rowWait);
             refusedWrites = null;
-            for (Pending pending : group) {
-                var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos()));
+            // A wait for a locked record says nothing of how much background work the shard can bear.
+            if (rowWait.equals(GROUP_ROW_WAIT)) {
+                for (Pending pending : group) {
+                    var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos()));
+                }
             }
             answer(group, replies);
+            return List.of();
         } catch (StoreException e) {
             if (e.code().equals(StoreException.REFUSES_WRITES)) {
                 refusedWrites = Blocker.of(
@@ -220,70 +237,99 @@ public final class Traffic {
                 writes.goSingly(WRITE_SINGLY_FOR);
             }
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
-            if (isTooLarge(e) && group.size() > 1) {
-                group.forEach(this::writeApart);
-            } else if (oneIsAtFault && group.size() > 1) {
-                halves(group, this::write);
-            } else if (e.kind() == StoreException.Kind.CONTENDED) {
-                group.forEach(this::writeApart);
-            } else {
-                answer(group, group.stream().map(pending -> failed(pending, e)).toList());
+            if ((isTooLarge(e) || oneIsAtFault) && group.size() > 1) {
+                return tryInParts(group, isTooLarge(e) ? 1 : Math.ceilDiv(group.size(), 2), rowWait);
             }
+            if (e.kind() == StoreException.Kind.CONTENDED) {
+                return group;
+            }
+            answer(group, group.stream().map(pending -> failed(pending, e)).toList());
+            return List.of();
         }
     }
 
+    private List<Pending> tryInParts(List<Pending> group, int partSize, Duration rowWait) {
+        List<Pending> left = new ArrayList<>();
+        for (int from = 0; from < group.size(); from += partSize) {
+            List<Pending> part = inTime(group.subList(from, Math.min(from + partSize, group.size())));
+            if (!part.isEmpty()) {
+                left.addAll(tryToWrite(part, rowWait));
+            }
+        }
+        return left;
+    }
+
     private void readApart(Pending pending) {
-        inTurn(readingApart, pending, () -> {
+        onceInTurn(readingApart, pending, () -> {
             try {
-                return Optional.of(confirmer
+                return confirmer
                         .confirm(List.of(pending), authority.read(pending.operations()))
-                        .getFirst());
+                        .getFirst();
             } catch (StoreException e) {
-                return Optional.of(CompletableFuture.completedFuture(failedRead(e)));
+                return CompletableFuture.completedFuture(failedRead(e));
             }
         });
     }
 
-    private void writeApart(Pending pending) {
+    private void writeApart(List<Pending> ofOneRecord) {
         // The first try is short, so that the innocent writes of a failed group do not queue behind the guilty ones.
         AtomicBoolean first = new AtomicBoolean(true);
-        inTurn(waitingApart, pending, () -> {
-            try {
-                return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
-                        .getFirst());
-            } catch (StoreException e) {
-                return e.kind() == StoreException.Kind.CONTENDED ? Optional.empty() : Optional.of(failed(pending, e));
-            }
-        });
+        inTurn(
+                waitingApart,
+                ofOneRecord,
+                left -> tryToWrite(left, first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT));
     }
 
     private CompletableFuture<DataReply> failed(Pending write, StoreException e) {
         return confirmer.confirmFailure(write, e, failedWrite(e));
     }
 
-    /** Tries on a thread of its own, a few at a time, until there is a reply or the request has waited too long. */
-    private void inTurn(Semaphore turns, Pending pending, Supplier<Optional<CompletableFuture<DataReply>>> attempt) {
+    private void onceInTurn(Semaphore turns, Pending pending, Supplier<CompletableFuture<DataReply>> call) {
+        inTurn(turns, List.of(pending), alone -> {
+            answer(alone, List.of(call.get()));
+            return List.of();
+        });
+    }
+
+    /**
+     * Tries on a thread of its own, a few at a time, until each request has a reply or has waited too long.
+     *
+     * @param attempt gives the requests that it has not answered
+     */
+    private void inTurn(Semaphore turns, List<Pending> requests, UnaryOperator<List<Pending>> attempt) {
         Thread.startVirtualThread(() -> {
-            CompletableFuture<DataReply> reply =
-                    CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
+            List<Pending> left = requests;
             try {
-                Optional<CompletableFuture<DataReply>> got = Optional.empty();
-                for (int tries = 0; got.isEmpty() && !pending.expired(); tries++) {
+                for (int tries = 0; !left.isEmpty(); tries++) {
                     // Not every refusal has waited for a lock: a commit that is in doubt turns the others away at once.
                     LockSupport.parkNanos(Math.clamp(tries - 1, 0, LONGEST_PAUSE_MILLIS) * 1_000_000L);
                     turns.acquireUninterruptibly();
                     try {
-                        got = pending.expired() ? got : attempt.get();
+                        left = inTime(left);
+                        left = left.isEmpty() ? left : inTime(attempt.apply(left));
                     } finally {
                         turns.release();
                     }
                 }
-                reply = got.orElseGet(() -> CompletableFuture.completedFuture(DataReply.failed(
-                        503, "shard_busy", "other transactions held the shard or the record for too long")));
             } finally {
-                answer(List.of(pending), List.of(reply));
+                left.forEach(
+                        pending -> pending.answer(DataReply.failed(504, "outcome_unknown", "see the agent's log")));
             }
         });
+    }
+
+    /** Refuses those that have waited too long, and gives the others. */
+    private static List<Pending> inTime(List<Pending> requests) {
+        List<Pending> left = new ArrayList<>(requests.size());
+        for (Pending pending : requests) {
+            if (pending.expired()) {
+                pending.answer(DataReply.failed(
+                        503, "shard_busy", "other transactions held the shard or the record for too long"));
+            } else {
+                left.add(pending);
+            }
+        }
+        return left;
     }
 
     private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
@@ -306,11 +352,6 @@ public final class Traffic {
                 pending.answer(reply);
             });
         }
-    }
-
-    private static void halves(List<Pending> group, Consumer<List<Pending>> run) {
-        run.accept(group.subList(0, group.size() / 2));
-        run.accept(group.subList(group.size() / 2, group.size()));
     }
 
     private static List<Operation> operationsOf(List<Pending> group) {

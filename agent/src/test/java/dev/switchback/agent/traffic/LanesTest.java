@@ -142,6 +142,22 @@ class LanesTest {
     }
 
     @Test
+    void aRecordStaysTakenUntilTheLastOfItsWritesThatWaitApartHasEnded() {
+        List<Pending> locked = List.of(write("a"), write("a"));
+        answerLater = locked::contains;
+        runLanes();
+        Pending behind = write("a");
+
+        locked.getFirst().answer(DONE);
+        runLanes();
+        assertThat(behind.reply()).isNotDone();
+
+        locked.getLast().answer(DONE);
+        runLanes();
+        assertThat(behind.reply()).isDone();
+    }
+
+    @Test
     void aWriteThatAStoppingAgentRefusesIsNotSentByALaneThatStillRuns() {
         write("a");
         threads = _ -> {

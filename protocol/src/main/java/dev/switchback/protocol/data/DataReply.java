@@ -20,6 +20,9 @@ import java.util.stream.Stream;
     @JsonSubTypes.Type(value = DataReply.Failed.class, name = "failed")
 })
 public sealed interface DataReply {
+    /** One record has too many writes waiting. It says nothing of its shard. */
+    String RECORD_OVERLOADED = "record_overloaded";
+
     /** One result for each operation, in order. */
     record Served(List<RecordResult> results) implements DataReply {}
 
