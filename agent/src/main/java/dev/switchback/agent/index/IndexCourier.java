@@ -101,15 +101,17 @@ public final class IndexCourier {
     void drainOnce() {
         retire();
         CompletableFuture<Done> drained = rounds.next(Backlog.LONGEST);
-        while (!drained.isDone()
-                && !(outage.hasFailed()
-                        && outage.lasting(WhenDown.SUSPEND_AFTER).isPresent())) {
+        while (!drained.isDone() && !keepsFailing()) {
             LockSupport.parkNanos(Patience.POLL.toNanos());
         }
         drained.cancel(false);
         if (drained.isCompletedExceptionally()) {
             throw StoreException.notReady(outage.lasting(Duration.ZERO).orElse("its backlog has not ended"));
         }
+    }
+
+    boolean keepsFailing() {
+        return outage.hasFailed() && outage.lasting(WhenDown.SUSPEND_AFTER).isPresent();
     }
 
     /** Why writers are held up by the layout, if they are. */

@@ -9,6 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ final class IndexSources {
     private final Executor threads;
     private final Map<Id, Question> questions = new ConcurrentHashMap<>();
     private final Map<Integer, String> runs = new ConcurrentHashMap<>();
+    private final Map<Integer, Question> authorities = new ConcurrentHashMap<>();
+    private volatile IntPredicate readsAsMirrored = _ -> true;
 
     /**
      * What the shards say.
@@ -44,9 +49,9 @@ final class IndexSources {
         private volatile boolean lastAnswer = true;
         private volatile boolean silent;
 
-        Question(Id id) {
-            rounds = new Rounds<>("shard " + id.shard(), threads, round -> {
-                boolean answer = index.feed(id.shard()).source(id.layout()).unchanged();
+        Question(int shard, BooleanSupplier unchanged) {
+            rounds = new Rounds<>("shard " + shard, threads, round -> {
+                boolean answer = unchanged.getAsBoolean();
                 lastAnswer = answer;
                 silent = false;
                 round.answer(answer);
@@ -85,6 +90,22 @@ final class IndexSources {
         }
     }
 
+    /** A move's new shards that serve records. They feed no layout, so what changes there with no write reaches none. */
+    void noteAuthorities(Set<Integer> newShards, IntPredicate readsAsMirrored) {
+        this.readsAsMirrored = readsAsMirrored;
+        authorities.keySet().retainAll(newShards);
+        for (int shard : newShards) {
+            authorities.computeIfAbsent(shard, _ -> new Question(shard, () -> this.readsAsMirrored.test(shard)));
+        }
+    }
+
+    /** Whether their records read as the old store's do. Searches need no new store, so a silent one counts as it last did. */
+    CompletableFuture<Boolean> authoritiesAgree() {
+        return authorities.values().stream()
+                .map(question -> question.ask(null).thenApply(Answer::unchanged))
+                .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
+    }
+
     /** The shards that the layout may not match, by answers that are given after this call. */
     CompletableFuture<List<Integer>> changed(LayoutId layout) {
         return ask(layout, null).thenApply(Answers::changed);
@@ -96,7 +117,7 @@ final class IndexSources {
         List<CompletableFuture<Answer>> answers = IntStream.range(
                         0, index.slicing().shards())
                 .mapToObj(shard -> questions
-                        .computeIfAbsent(new Id(shard, layout), Question::new)
+                        .computeIfAbsent(new Id(shard, layout), _ -> new Question(shard, () -> index.feed(shard).source(layout).unchanged()))
                         .ask(patience))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))

@@ -91,12 +91,20 @@ final class IndexSuccession {
     /** Nobody catches a layout up with the old store any more. */
     private boolean isBehindInOld(IndexLayout layout) {
         return heir.orders().suspends(layout.id())
+                || cannotBeFedByOld(layout)
                 || predecessor.sources().ask(layout.id(), null).join().silent().stream()
                         .anyMatch(shard -> isOutOfReach(shard, layout))
                 || !predecessor.feed(0).fence().open()
                 || predecessor.sources().changed(layout.id()).join().stream()
                         .anyMatch(shard -> hasChanged(shard, layout))
                 || !IndexTrust.isRecorded(predecessor, layout, heir.store().runs(layout));
+    }
+
+    /** Whatever the cause, nobody tends the old store's feeds any more, so nothing would end it. */
+    private boolean cannotBeFedByOld(IndexLayout layout) {
+        return shardsOf(predecessor)
+                .mapToObj(shard -> predecessor.courier(shard, layout))
+                .anyMatch(IndexCourier::keepsFailing);
     }
 
     /** It may be gone for good, and the other shards' links must contract before it can be left behind. */

@@ -85,10 +85,7 @@ final class IndexWatch implements AutoCloseable {
     IndexWatch start() {
         loops.start(layout.concreteIndex() + " tombstones", new Signal(), COLLECTION_RETRY, () -> {
             try {
-                if (System.nanoTime() - collectionDueNanos >= 0) {
-                    writeAliases.collectTombstones();
-                    collectionDueNanos = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
-                }
+                collectIfDue();
             } catch (StoreException e) {
                 LOG.warn("the tombstones of {} stay for now: {}", layout.concreteIndex(), e.getMessage());
             }
@@ -113,6 +110,15 @@ final class IndexWatch implements AutoCloseable {
         });
         sources.start();
         return this;
+    }
+
+    /** Not while a move's old shards still write the layout, since it would close their doors. */
+    void collectIfDue() throws InterruptedException {
+        if (System.nanoTime() - collectionDueNanos >= 0
+                && index.succession().map(IndexSuccession::isOver).orElse(true)) {
+            writeAliases.collectTombstones();
+            collectionDueNanos = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
+        }
     }
 
     /** Why its searches are refused, if they are. */

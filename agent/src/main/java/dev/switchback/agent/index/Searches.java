@@ -217,6 +217,7 @@ final class Searches {
         }
         CompletableFuture<IndexSources.Answers> asked =
                 index.sources().ask(layout.id(), request.eventual() ? null : SearchRequest.STORE_LIMIT);
+        CompletableFuture<Boolean> agreed = index.sources().authoritiesAgree();
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.suffice(request, arrived) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
@@ -232,6 +233,10 @@ final class Searches {
         if (!answers.changed().isEmpty()) {
             return IndexTrust.awaitCatchUp(
                     layout, "has yet to catch up with records that changed with no write", patience);
+        }
+        if (!patience.await(_ -> agreed).orElse(false)) {
+            return IndexTrust.awaitCatchUp(
+                    layout, "lacks what changed with no write in the move's new store, until amend has carried it", patience);
         }
         if (!turns.tryAcquire(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
             throw unavailable("search_unavailable", "too many searches are running");

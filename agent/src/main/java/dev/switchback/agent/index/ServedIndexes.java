@@ -20,6 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -119,6 +122,11 @@ public final class ServedIndexes implements AutoCloseable {
                                 shard,
                                 dataset.shards().get(feeders.firstLinkOf(shard)).boot());
             }
+            held.index()
+                    .sources()
+                    .noteAuthorities(
+                            feeders.areNew() ? Set.of() : newShardsThatServe(dataset),
+                            shard -> tables.readsAsMirrored(dataset, shard));
             next.put(index.name(), held);
         }
         indexes = next;
@@ -127,6 +135,14 @@ public final class ServedIndexes implements AutoCloseable {
                         next.values().stream().noneMatch(kept -> kept.index().equals(held.index())))
                 .forEach(held ->
                         held.close(next.containsKey(held.index().orders().name())));
+    }
+
+    private static Set<Integer> newShardsThatServe(DatasetOrders dataset) {
+        return IntStream.range(0, dataset.slicing().target() == null ? 0 : dataset.shards().size())
+                .filter(link -> dataset.shards().get(link).routes().stream()
+                        .anyMatch(route -> !route.authority().equals(dataset.layout().id())))
+                .mapToObj(link -> dataset.slicing().link(link).to())
+                .collect(Collectors.toSet());
     }
 
     private ServedIndex open(IndexOrders index, DatasetOrders dataset, Feeders feeders) {

@@ -2,7 +2,9 @@ package dev.switchback.agent.index;
 
 import dev.switchback.protocol.Json;
 import java.io.StringWriter;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,7 @@ final class Shortening {
 
     private List<String> shortestFirst() {
         Map<String, Long> lengths = new HashMap<>();
-        try (JsonParser parser = Json.MAPPER.createParser(document)) {
+        try (JsonParser parser = Json.OF_USERS.createParser(document)) {
             parser.nextToken();
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 long start = parser.currentLocation().getCharOffset();
@@ -108,39 +110,40 @@ final class Shortening {
     private @Nullable String without(Set<String> paths) {
         StringWriter shorter = new StringWriter();
         boolean found;
-        try (JsonParser parser = Json.MAPPER.createParser(document);
-                JsonGenerator copy = Json.MAPPER.createGenerator(shorter)) {
-            parser.nextToken();
-            found = copyValue(parser, copy, "", paths);
+        try (JsonParser parser = Json.OF_USERS.createParser(document);
+                JsonGenerator copy = Json.OF_USERS.createGenerator(shorter)) {
+            found = copy(parser, copy, paths);
         }
         return found ? shorter.toString() : null;
     }
 
-    /** Says whether it has left something out. An array's elements have the array's own path. */
-    private static boolean copyValue(JsonParser parser, JsonGenerator copy, String prefix, Set<String> leftOut) {
+    /** Says whether it has left something out. It keeps no stack of calls, since a document may be of any depth. */
+    private static boolean copy(JsonParser parser, JsonGenerator copy, Set<String> leftOut) {
+        int longestPath = leftOut.stream().mapToInt(String::length).max().orElse(0);
+        // An array's elements have the array's own path.
+        StringBuilder path = new StringBuilder();
+        Deque<Integer> prefixLengths = new ArrayDeque<>();
         boolean found = false;
-        if (parser.currentToken().isNumeric()) {
-            copy.writeNumber(parser.getString());
-        } else if (parser.currentToken().isScalarValue()) {
-            copy.copyCurrentEvent(parser);
-        } else {
-            copy.copyCurrentEvent(parser);
-            while (!parser.nextToken().isStructEnd()) {
-                if (parser.currentToken() != JsonToken.PROPERTY_NAME) {
-                    found |= copyValue(parser, copy, prefix, leftOut);
-                    continue;
-                }
-                String name = parser.currentName();
-                parser.nextToken();
-                if (leftOut.contains(prefix + name)) {
+        for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+            if (token == JsonToken.START_OBJECT) {
+                prefixLengths.push(path.length());
+            } else if (token == JsonToken.END_OBJECT) {
+                path.setLength(prefixLengths.pop());
+            } else if (token == JsonToken.PROPERTY_NAME) {
+                path.setLength(prefixLengths.element());
+                path.append(prefixLengths.size() > 1 ? "." : "").append(parser.currentName());
+                if (path.length() <= longestPath && leftOut.contains(path.toString())) {
+                    parser.nextToken();
                     parser.skipChildren();
                     found = true;
-                } else {
-                    copy.writeName(name);
-                    found |= copyValue(parser, copy, prefix + name + ".", leftOut);
+                    continue;
                 }
             }
-            copy.copyCurrentEvent(parser);
+            if (token.isNumeric()) {
+                copy.writeNumber(parser.getString());
+            } else {
+                copy.copyCurrentEvent(parser);
+            }
         }
         return found;
     }

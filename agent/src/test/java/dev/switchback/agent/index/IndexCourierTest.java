@@ -15,6 +15,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
@@ -189,13 +190,28 @@ class IndexCourierTest {
                     landed.add(source);
                     return Map.of();
                 }));
-        Feed feed = fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1])));
+        Verification verification = fake(Verification.class, Map.of("noteLargeDocument", _ -> true));
+        Feed feed = fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1]), "verification", _ -> verification));
 
         IndexOutageTest.index(feed, picky, LAYOUT)
                 .courier(0, LAYOUT)
                 .send(List.of(new Feed.Entry(List.of("a"), new Version(new Epoch(1), 1), document, null, OPEN_DOOR)));
         assertThat(landed).containsExactly(kept);
         assertThat(misfits).last().asString().contains("it is bad");
+    }
+
+    @Test
+    void howeverExtremeThatValueIs() {
+        for (String extreme : List.of(
+                "1" + "0".repeat(1_200),
+                "{\"" + "k".repeat(60_000) + "\":1}",
+                "{\"a\":".repeat(20_000) + 1 + "}".repeat(20_000))) {
+            String document = "{\"title\":\"a\",\"extra\":[\"BAD\"," + extreme + "]}";
+            aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed("extra", document, "{\"title\":\"a\"}");
+            aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed(null, document, "{\"title\":\"a\"}");
+            aRejectedDocumentLandsWithoutWhatIsAtFaultAndIsNamed(
+                    "title", "{\"title\":\"BAD\",\"extra\":" + extreme + "}", "{\"extra\":" + extreme + "}");
+        }
     }
 
     private CompletableFuture<DataReply> write(String key, long door) {

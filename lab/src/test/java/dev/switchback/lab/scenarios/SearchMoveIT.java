@@ -166,6 +166,35 @@ class SearchMoveIT extends SearchScenario {
         cluster.restartWhatIsDown();
     }
 
+    @Test
+    void noSearchMissesWhatChangesInTheNewStoreWithNoWrite() {
+        cluster.shards().execute("""
+                CREATE TYPE kind AS ENUM ('flat', 'hourly');
+                CREATE TABLE fees (id int PRIMARY KEY, kind kind) PARTITION BY RANGE (id);
+                CREATE TABLE fees_low PARTITION OF fees FOR VALUES FROM (0) TO (10)""");
+        session(0).run("INSERT INTO fees VALUES (6, 'flat')");
+        operator.run("adopt", cluster.file("fees.yaml", """
+                {dataset: fees, store: main, placement: {column: id, rule: modulo}, tables: {fees: {record_key: [id]}}}"""));
+        operator.run("start", cluster.file("fees-index.yaml", """
+                migration: %s
+                dataset: fees
+                index: {name: fees, store: search, settings: {number_of_replicas: 0}, mappings: {dynamic: false}, document: 'TABLE record'}
+                """.formatted(first)), "--wait");
+        operator.run("start", cluster.file("fees-move.yaml", MoveScenario.unchanged(migration, "fees")), "--wait");
+        run("cutover");
+        Searches fees = new Searches(cluster.router(0, "fees"), "fees");
+
+        cluster.shards(Side.NEW.store).execute("""
+                CREATE TABLE fees_high (LIKE fees); INSERT INTO fees_high SELECT 12, 'hourly' WHERE EXISTS (TABLE fees);
+                ALTER TABLE fees ATTACH PARTITION fees_high FOR VALUES FROM (10) TO (20)""");
+        assertThat(Searches.documents(fees.firstAnswer("", Searches.EVERYTHING))).containsOnlyKeys("6", "12");
+
+        cluster.shards(Side.NEW.store).execute("ALTER TYPE kind RENAME VALUE 'flat' TO 'fixed'");
+        assertThat(fees.begin("", Searches.byId(6)).join().expect(503).body()).contains("until amend has carried it");
+        run("amend");
+        assertThat(fees.firstAnswer("", Searches.byId(6)).body()).contains("fixed");
+    }
+
     private CompletableFuture<Void> contractUntilTheIndexWaitsFor(SqlSession hold) {
         verifyAndApprove();
         awaitContractAllowed();

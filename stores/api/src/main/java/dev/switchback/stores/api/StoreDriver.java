@@ -52,6 +52,9 @@ public interface StoreDriver extends AutoCloseable {
     /** One shard's part of a search index. */
     Feed openFeed(String dataset, Feeders feeders, int shard, String index);
 
+    /** False while a shard of a move's new store has records that changed with no write, so that the old store lacks the change. */
+    boolean readsAsMirrored(DatasetOrders dataset, int newShard);
+
     /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
     Feed.Sample sampleDocuments(IndexInspection request);
 

@@ -38,6 +38,8 @@ record ErrorReply(int status, JsonNode error) {
             "exception: Missing value for field",
             "illegal_state_exception: .*(collapse|position data)"));
 
+    private static final Pattern OUT_OF_TIME = Pattern.compile("Cancellation timeout of|Time exceeded");
+
     private static final Pattern NAMED_FIELD = Pattern.compile(
             "(?:^failed to parse field |introduction of |mapping for |^Field |^mapper |field=)[\\[\"]([^]\"]*)[]\"]"
                     + "(?: within \\[([^]]*)])?");
@@ -94,6 +96,12 @@ record ErrorReply(int status, JsonNode error) {
                         .allMatch(cause -> MISTAKES.matcher(cause.path("type").asString("") + ": "
                                         + cause.path("reason").asString(""))
                                 .lookingAt());
+    }
+
+    /** Whether a search was ended at a time limit that it, or the cluster's settings, had asked for. */
+    boolean hasOutlastedItsLimit() {
+        return causesIn(error)
+                .anyMatch(cause -> OUT_OF_TIME.matcher(cause.path("reason").asString("")).find());
     }
 
     private static Stream<JsonNode> causesIn(JsonNode node) {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
@@ -58,7 +59,7 @@ final class TombstoneDocuments {
             return false;
         }
         // As a tree, a document could take fifty times its size.
-        try (JsonParser parser = Reply.JSON.createParser(source)) {
+        try (JsonParser parser = Json.OF_USERS.createParser(source)) {
             parser.nextToken();
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 if (name.equals(FIELD)) {

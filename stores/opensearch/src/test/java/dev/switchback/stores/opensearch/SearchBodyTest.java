@@ -92,6 +92,21 @@ class SearchBodyTest extends OnAServer {
         }
     }
 
+    @Test
+    void andSoIsASearchThatOutlastsItsOwnTimeLimit() {
+        IndexLayout layout = created("limited");
+        store.write(layout, WriteAliases.FIRST, many(3_000));
+        store.refresh(layout);
+        String slow = json("""
+                {'query':{'script':{'script':'double x = 1; for (int i = 0; i < 20000; i++) { x = Math.sin(x); } return x > 0;'}}}""");
+
+        for (String limit : List.of("cancel_after_time_interval", "timeout")) {
+            Result result = store.search(layout, Map.of(limit, "1ms"), slow);
+            assertThat(result.status()).as(limit + result.body()).isEqualTo(400);
+            assertThat(result.body()).containsAnyOf("Cancellation timeout", "Time exceeded");
+        }
+    }
+
     private Result search(IndexLayout layout, String body) {
         return store.search(layout, Map.of(), json(body));
     }

@@ -37,6 +37,7 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
+import dev.switchback.stores.postgres.index.UnfedAuthority;
 import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.ChangePollers;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
@@ -326,6 +327,14 @@ public final class PostgresDriver implements StoreDriver {
         DatasetShard datasetShard = new DatasetShard(
                 server(dataset, feeders.store(), shard, null), Names.of(dataset), feeders.slicing(), shard);
         return new PostgresFeed(datasetShard, pulse(feeders.store(), shard), index);
+    }
+
+    @Override
+    public boolean readsAsMirrored(DatasetOrders dataset, int newShard) {
+        StoreSpec store = Objects.requireNonNull(Objects.requireNonNull(dataset.migration()).move()).store();
+        try (Session session = server(dataset.name(), store, newShard, null).foreground()) {
+            return UnfedAuthority.readsAsMirrored(session, Names.of(dataset.name()));
+        }
     }
 
     @Override

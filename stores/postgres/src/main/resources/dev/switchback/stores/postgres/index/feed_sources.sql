@@ -132,6 +132,24 @@ UPDATE ${feed}.layouts SET source = source || jsonb_build_object('stale swap ' |
 -- name: unchanged
 SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${now})))
 
+-- name: reads_as_mirrored
+-- For a move's new shard, which has no feed before contract. Until an amendment the old store lacks a renamed label, the loss of a
+-- partition, and the rows that came with one.
+SELECT ${code}.tags_stand()
+   AND NOT EXISTS (
+     SELECT FROM (SELECT to_regclass(name)::oid AS id, name FROM ${code}.agreed WHERE kind = 'partition') agreed
+     FULL JOIN (
+       WITH RECURSIVE tree(id) AS (
+         SELECT inhrelid FROM ${code}.record_keys JOIN pg_inherits ON inhparent = to_regclass(relation)
+         UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
+       TABLE tree) present ON present.id = agreed.id
+     WHERE CASE WHEN agreed.name IS NULL THEN pg_relation_size(present.id) > 0 ELSE present.id IS NULL END)
+
+-- name: owes_arrivals
+-- And afterwards it lacks those rows for as long as they are owed.
+SELECT EXISTS (SELECT FROM ${state}.arrivals)
+   AND EXISTS (SELECT FROM ${code}.owed k WHERE ${code}.is_served(ROW(k.*)) AND NOT ${code}.is_passed_over(ROW(k.*)::${code}.key))
+
 -- name: look
 SELECT now::text AS source, coalesce(l.source, now)::text AS was, l.source IS NOT NULL AS known, l.source_fields AS fields, l.source_mark AS mark,
        (SELECT coalesce(json_agg(c), '[]') FROM ${feed}.source_changes(coalesce(l.source, now), now) c) AS changes

@@ -1,0 +1,25 @@
+# Searches missed what DDL changed in a move's new store
+Status: fixed. Check: `index-authority-change-not-searched`
+
+## Who found it
+An independent tester (a model).
+
+## How it showed
+After cutover an enum's value was renamed in the new store. Reads gave the new value, and later searches the old one, until `amend`. The rows of an attached partition were missing for 4 s.
+
+## Cause
+Each search asks the shards that feed the index whether their records have changed with no write. Until contract those are the old store's, so nobody asked the authority.
+
+## Fix
+A search also asks each new shard that serves whether it reads as its mirror does: its labels and members stand, it has the agreed partitions and no other with rows, and it owes no partition's rows.
+If not, the search waits, and gets 503 after 10 s.
+
+## Test
+`SearchMoveIT.noSearchMissesWhatChangesInTheNewStoreWithNoWrite`.
+
+## Cost
+One more shared query for each new shard, beside those to the old ones. Not measured. Searches must outlast the new store, so a shard that is silent for a second counts as it last did,
+and a change in just that time can be missed. A load there with our triggers off is not noticed.
+
+## What was considered
+A feed's own fingerprint on each new shard would also need something to say when the old store has the same change. The agreed definitions are that already.
