@@ -24,6 +24,7 @@ final class IndexSources {
 
     static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration PATIENCE_ONCE_SILENT = Duration.ofMillis(30);
+    private static final Duration PATIENCE_WITH_AN_AUTHORITY = Duration.ofSeconds(5);
 
     private record Id(int shard, LayoutId layout) {}
 
@@ -102,7 +103,7 @@ final class IndexSources {
     /** Whether their records read as the old store's do. Searches need no new store, so a silent one counts as it last did. */
     CompletableFuture<Boolean> authoritiesAgree() {
         return authorities.values().stream()
-                .map(question -> question.ask(null).thenApply(Answer::unchanged))
+                .map(question -> question.ask(question.silent ? PATIENCE_ONCE_SILENT : PATIENCE_WITH_AN_AUTHORITY).thenApply(Answer::unchanged))
                 .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
     }
 
