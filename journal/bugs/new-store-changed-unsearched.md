@@ -18,8 +18,11 @@ If not, the search waits, and gets 503 after 10 s.
 `SearchMoveIT.noSearchMissesWhatChangesInTheNewStoreWithNoWrite`.
 
 ## Cost
-One more shared query for each new shard, beside those to the old ones. Not measured. Searches must outlast the new store, so a shard that is silent for 5 s counts as it last did,
-and a change in just that time can be missed. The first searches after its loss wait that long. With one second, the test failed on a starved machine. A load there with our triggers off is not noticed.
+One more shared query for each new shard, before those to the old ones. Not measured. Searches must outlast the new store, so a shard that is silent for 5 s counts as it last did,
+and a change in just that time can be missed. The first searches after its loss wait that long. A load there with our triggers off is not noticed.
 
-## What was considered
+## What failed on the way
+The question first ran beside the search's refresh. The test failed twice: the search waited for `amend`, and was then content with the refresh that it had already had.
+The first failure was wrongly put down to a starved machine.
+
 A feed's own fingerprint on each new shard would also need something to say when the old store has the same change. The agreed definitions are that already.

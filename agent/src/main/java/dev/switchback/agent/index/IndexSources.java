@@ -100,6 +100,10 @@ final class IndexSources {
         }
     }
 
+    boolean hasAuthorities() {
+        return !authorities.isEmpty();
+    }
+
     /** Whether their records read as the old store's do. Searches need no new store, so a silent one counts as it last did. */
     CompletableFuture<Boolean> authoritiesAgree() {
         return authorities.values().stream()

@@ -215,11 +215,19 @@ final class Searches {
         if (!request.eventual() && !layout.id().equals(fence.serving())) {
             requireCopied(layout);
         }
+        long fedAsOf = arrived;
+        if (index.sources().hasAuthorities()) {
+        if (!patience.await(_ -> index.sources().authoritiesAgree()).orElse(false)) {
+            return IndexTrust.awaitCatchUp(
+                    layout, "lacks what changed with no write in the move's new store, until amend has carried it", patience);
+        }
+            // What they were carrying may have reached the old store only now.
+            fedAsOf = System.nanoTime();
+        }
         CompletableFuture<IndexSources.Answers> asked =
                 index.sources().ask(layout.id(), request.eventual() ? null : SearchRequest.STORE_LIMIT);
-        CompletableFuture<Boolean> agreed = index.sources().authoritiesAgree();
         Refreshes shared = refreshes(layout);
-        if (!request.eventual() && !shared.suffice(request, arrived) && !awaitRefresh(shared, fence, patience)) {
+        if (!request.eventual() && !shared.suffice(request, fedAsOf) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
         IndexSources.Answers answers = patience.await(_ -> asked)
@@ -233,10 +241,6 @@ final class Searches {
         if (!answers.changed().isEmpty()) {
             return IndexTrust.awaitCatchUp(
                     layout, "has yet to catch up with records that changed with no write", patience);
-        }
-        if (!patience.await(_ -> agreed).orElse(false)) {
-            return IndexTrust.awaitCatchUp(
-                    layout, "lacks what changed with no write in the move's new store, until amend has carried it", patience);
         }
         if (!turns.tryAcquire(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
             throw unavailable("search_unavailable", "too many searches are running");
