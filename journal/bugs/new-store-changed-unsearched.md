@@ -22,7 +22,7 @@ One more shared query for each new shard, before those to the old ones. Not meas
 and a change in just that time can be missed. The first searches after its loss wait that long. A load there with our triggers off is not noticed.
 
 ## What failed on the way
-The question first ran beside the search's refresh. The test failed twice: the search waited for `amend`, and was then content with the refresh that it had already had.
-The first failure was wrongly put down to a starved machine.
+The test failed three times, because `amend` agrees on a partition a second before it owes its rows. Only a trace of the query on a live fleet showed that. The first two guesses were a starved machine,
+and a search that was content with a refresh from before the answer. Both could happen, so the longer wait and the later refresh stay.
 
 A feed's own fingerprint on each new shard would also need something to say when the old store has the same change. The agreed definitions are that already.

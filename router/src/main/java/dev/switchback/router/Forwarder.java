@@ -33,7 +33,8 @@ final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
 
-    private static final Set<String> NOT_SENT_AGAIN = Set.of(Budget.OVERLOADED, DataReply.RECORD_OVERLOADED, WhenDown.SUSPENDED);
+    private static final Set<String> NOT_SENT_AGAIN =
+            Set.of(Budget.OVERLOADED, DataReply.RECORD_OVERLOADED, WhenDown.SUSPENDED);
 
     private final Vertx vertx;
     private final Routes routes;

@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -107,7 +107,8 @@ final class IndexSources {
     /** Whether their records read as the old store's do. Searches need no new store, so a silent one counts as it last did. */
     CompletableFuture<Boolean> authoritiesAgree() {
         return authorities.values().stream()
-                .map(question -> question.ask(question.silent ? PATIENCE_ONCE_SILENT : PATIENCE_WITH_AN_AUTHORITY).thenApply(Answer::unchanged))
+                .map(question -> question.ask(question.silent ? PATIENCE_ONCE_SILENT : PATIENCE_WITH_AN_AUTHORITY)
+                        .thenApply(Answer::unchanged))
                 .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
     }
 
@@ -122,7 +123,11 @@ final class IndexSources {
         List<CompletableFuture<Answer>> answers = IntStream.range(
                         0, index.slicing().shards())
                 .mapToObj(shard -> questions
-                        .computeIfAbsent(new Id(shard, layout), _ -> new Question(shard, () -> index.feed(shard).source(layout).unchanged()))
+                        .computeIfAbsent(
+                                new Id(shard, layout),
+                                _ -> new Question(
+                                        shard,
+                                        () -> index.feed(shard).source(layout).unchanged()))
                         .ask(patience))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))

@@ -217,10 +217,12 @@ final class Searches {
         }
         long fedAsOf = arrived;
         if (index.sources().hasAuthorities()) {
-        if (!patience.await(_ -> index.sources().authoritiesAgree()).orElse(false)) {
-            return IndexTrust.awaitCatchUp(
-                    layout, "lacks what changed with no write in the move's new store, until amend has carried it", patience);
-        }
+            if (!patience.await(_ -> index.sources().authoritiesAgree()).orElse(false)) {
+                return IndexTrust.awaitCatchUp(
+                        layout,
+                        "lacks what changed with no write in the move's new store, until amend has carried it",
+                        patience);
+            }
             // What they were carrying may have reached the old store only now.
             fedAsOf = System.nanoTime();
         }

@@ -21,12 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The search indexes that this agent has orders for, and its work on them. */
 public final class ServedIndexes implements AutoCloseable {
@@ -138,9 +138,14 @@ public final class ServedIndexes implements AutoCloseable {
     }
 
     private static Set<Integer> newShardsThatServe(DatasetOrders dataset) {
-        return IntStream.range(0, dataset.slicing().target() == null ? 0 : dataset.shards().size())
+        return IntStream.range(
+                        0,
+                        dataset.slicing().target() == null
+                                ? 0
+                                : dataset.shards().size())
                 .filter(link -> dataset.shards().get(link).routes().stream()
-                        .anyMatch(route -> !route.authority().equals(dataset.layout().id())))
+                        .anyMatch(route ->
+                                !route.authority().equals(dataset.layout().id())))
                 .mapToObj(link -> dataset.slicing().link(link).to())
                 .collect(Collectors.toSet());
     }

@@ -15,10 +15,10 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
+import dev.switchback.stores.api.Verification;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,7 +191,13 @@ class IndexCourierTest {
                     return Map.of();
                 }));
         Verification verification = fake(Verification.class, Map.of("noteLargeDocument", _ -> true));
-        Feed feed = fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1]), "verification", _ -> verification));
+        Feed feed = fake(
+                Feed.class,
+                Map.of(
+                        "noteMisfits",
+                        values -> misfits.addAll((List<?>) values[1]),
+                        "verification",
+                        _ -> verification));
 
         IndexOutageTest.index(feed, picky, LAYOUT)
                 .courier(0, LAYOUT)

@@ -27,7 +27,8 @@ class IndexSuccessionTest {
 
     private final AtomicBoolean inherited = new AtomicBoolean();
     private final AtomicInteger collections = new AtomicInteger();
-    private final WriteAliases doors = fake(WriteAliases.class, Map.of("crowded", _ -> collections.incrementAndGet() < 0));
+    private final WriteAliases doors =
+            fake(WriteAliases.class, Map.of("crowded", _ -> collections.incrementAndGet() < 0));
     private final SearchStore store = fake(SearchStore.class, Map.of("runs", _ -> RUNS, "writeAliases", _ -> doors));
     private final ServedIndex old = IndexOutageTest.index(feed(new AtomicBoolean(true)), store, LAYOUT);
     private final ServedIndex heir = new ServedIndex(

@@ -187,7 +187,8 @@ class SearchMoveIT extends SearchScenario {
         cluster.shards(Side.NEW.store).execute("""
                 CREATE TABLE fees_high (LIKE fees); INSERT INTO fees_high SELECT 12, 'hourly' WHERE EXISTS (TABLE fees);
                 ALTER TABLE fees ATTACH PARTITION fees_high FOR VALUES FROM (10) TO (20)""");
-        assertThat(Searches.documents(fees.firstAnswer("", Searches.EVERYTHING))).containsOnlyKeys("6", "12");
+        assertThat(Searches.documents(fees.firstAnswer("", Searches.EVERYTHING)))
+                .containsOnlyKeys("6", "12");
 
         cluster.shards(Side.NEW.store).execute("ALTER TYPE kind RENAME VALUE 'flat' TO 'fixed'");
         assertThat(fees.begin("", Searches.byId(6)).join().expect(503).body()).contains("until amend has carried it");

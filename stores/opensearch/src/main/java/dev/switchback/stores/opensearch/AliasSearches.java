@@ -100,7 +100,9 @@ final class AliasSearches {
     }
 
     private static Result resultOf(Reply reply, IndexLayout layout) {
-        if (reply.hasTooManyBuckets() || (!reply.isOk() && (reply.fault().isMistakenSearch() || reply.fault().hasOutlastedItsLimit()))) {
+        if (reply.hasTooManyBuckets()
+                || (!reply.isOk()
+                        && (reply.fault().isMistakenSearch() || reply.fault().hasOutlastedItsLimit()))) {
             // Clients repeat what gets 500 or 503.
             return new Result(400, reply.text());
         }

@@ -101,7 +101,8 @@ record ErrorReply(int status, JsonNode error) {
     /** Whether a search was ended at a time limit that it, or the cluster's settings, had asked for. */
     boolean hasOutlastedItsLimit() {
         return causesIn(error)
-                .anyMatch(cause -> OUT_OF_TIME.matcher(cause.path("reason").asString("")).find());
+                .anyMatch(cause ->
+                        OUT_OF_TIME.matcher(cause.path("reason").asString("")).find());
     }
 
     private static Stream<JsonNode> causesIn(JsonNode node) {

@@ -331,7 +331,9 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public boolean readsAsMirrored(DatasetOrders dataset, int newShard) {
-        StoreSpec store = Objects.requireNonNull(Objects.requireNonNull(dataset.migration()).move()).store();
+        StoreSpec store = Objects.requireNonNull(
+                        Objects.requireNonNull(dataset.migration()).move())
+                .store();
         try (Session session = server(dataset.name(), store, newShard, null).foreground()) {
             return UnfedAuthority.readsAsMirrored(session, Names.of(dataset.name()));
         }

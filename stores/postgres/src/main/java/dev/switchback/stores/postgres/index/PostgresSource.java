@@ -94,7 +94,9 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
                 all.orElse(
                         seen.has("stale")
                                 ? "a definition was changed for a while"
-                                : seen.known() ? "the server has restarted, and may have lost writes" : "the records have yet to be compared with the index"),
+                                : seen.known()
+                                        ? "the server has restarted, and may have lost writes"
+                                        : "the records have yet to be compared with the index"),
                 change == Change.NONE ? null : obstacle(session, seen),
                 seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
                 mark -> keep(seen, fields, mark));

@@ -135,7 +135,7 @@ SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT 
 -- name: reads_as_mirrored
 -- For a move's new shard, which has no feed before contract. Until an amendment the old store lacks a renamed label, the loss of a
 -- partition, and the rows that came with one.
-SELECT ${code}.tags_stand()
+SELECT ${code}.tags_stand() AND NOT EXISTS (SELECT FROM ${state}.arrivals WHERE pending AND pg_partition_root(partition) <> partition)
    AND NOT EXISTS (
      SELECT FROM (SELECT to_regclass(name)::oid AS id, name FROM ${code}.agreed WHERE kind = 'partition') agreed
      FULL JOIN (
@@ -148,7 +148,7 @@ SELECT ${code}.tags_stand()
 -- name: owes_arrivals
 -- And afterwards it lacks those rows for as long as they are owed.
 SELECT EXISTS (SELECT FROM ${state}.arrivals)
-   AND EXISTS (SELECT FROM ${code}.owed k WHERE ${code}.is_served(ROW(k.*)) AND NOT ${code}.is_passed_over(ROW(k.*)::${code}.key))
+   AND EXISTS (SELECT FROM ${code}.owed k WHERE ${code}.is_served(ROW(k.*)))
 
 -- name: look
 SELECT now::text AS source, coalesce(l.source, now)::text AS was, l.source IS NOT NULL AS known, l.source_fields AS fields, l.source_mark AS mark,
