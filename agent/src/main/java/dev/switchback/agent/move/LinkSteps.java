@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import java.util.concurrent.CompletableFuture;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -279,7 +280,12 @@ final class LinkSteps {
         try (Fences.Hold held = drainFirst ? holdIfOpen(old, ofOld, everySlice()) : Fences.Hold.none(old.fences())) {
             if (drainFirst) {
                 // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.
-                Thread.startVirtualThread(this::closeAndDrainNew).join(LAST_DRAIN);
+                CompletableFuture<StoreException> heldUp = new CompletableFuture<>();
+                Thread.startVirtualThread(() -> closeAndDrainNew(heldUp)).join(LAST_DRAIN);
+                if (heldUp.isDone()) {
+                    // The store answers, so its transactions are waited for, as in a handoff.
+                    throw heldUp.resultNow();
+                }
             }
             if (orders.boot() != null) {
                 String boot = ShardFacts.oldBootOf(orders.boot());
@@ -288,7 +294,7 @@ final class LinkSteps {
         }
     }
 
-    private void closeAndDrainNew() {
+    private void closeAndDrainNew(CompletableFuture<StoreException> heldUp) {
         try {
             if (next.fences().read().filter(Standing::valid).isPresent()) {
                 next.fences().close(everySlice(), attempt);
@@ -297,6 +303,10 @@ final class LinkSteps {
                 refreshes.passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {
+            if (e instanceof StoreException failure && failure.kind() == StoreException.Kind.CONTENDED && !failure.holders().isEmpty()) {
+                heldUp.complete(failure);
+                return;
+            }
             LoggerFactory.getLogger(LinkSteps.class)
                     .info(
                             "{} was not drained before its detach: {}",

@@ -60,6 +60,12 @@ class LongTransactionTest {
     }
 
     @Test
+    void whichWaitsForTheNewStoresTransactionsToo() throws SQLException {
+        rig.cutOver();
+        changesNothingWhileHeldUp(rig.next.getFirst(), () -> rig.beginDetach(true));
+    }
+
+    @Test
     void norDoesContract() throws SQLException {
         rig.cutOver();
         changesNothingWhileHeldUp(rig.next.getFirst(), rig::beginContract);
