@@ -1,5 +1,5 @@
 # A prepared commit whose landing took over a second could never commit
-Status: open
+Status: fixed for the port, and for a routed batch that is slow by its size
 
 ## Who found it
 An independent tester (a model). A serializable insert of 12,000 rows got `40001` at each try.
@@ -8,15 +8,13 @@ An independent tester (a model). A serializable insert of 12,000 rows got `40001
 The resolver took every prepared transaction of that age for an orphan, though its holder lived. A held one got time by its size.
 
 ## Fix
-The prepared name carries the same time, and one rule says for readers and for the resolver when it is an orphan: its holder has gone, or was silent for that long. The port gives a sign of life every 2 s while it waits for the landing. That counts only where the agents' role may see the session's activity.
+The resolver's second now counts from the holder's last sign of life, and the port gives one four times a second. A transaction also gets time for its size, as a held one does. Signs of life count for a minute at most.
+So a holder that dies or is paused is resolved as soon as before. The cost is that a list waits behind a slow commit that lives, and gets 503 after 2 s, as it does behind a held one.
 
-That was not enough on a busy machine, where the landing outlasted the router's 8 s for a write, and the router's own question made it a no. A router now waits up to a minute for a landing of over 8 KiB, while it hears from the agent. That part has no test in the project.
+An agent gives no signs of life while it lands, so a small routed write that is prepared and takes over a second is still given up.
 
-The cost is that a paused holder keeps its rows for 4 s, as with a held commit, instead of 1 s.
+## What failed
+The first fix left any holder with a session alone for 4 s. A list waits only 2 s, so a silent holder failed it, and that fix was undone.
 
 ## Test
-`SealTest.aPreparedCommitIsNoOrphanWhileItsHolderWaits`.
-
-## Why the fix was undone
-The resolver again takes any prepared transaction for an orphan after 1 s, and the test above has gone with that. With the fix, `WholeTransactionTest.andOneWhoseHolderDiesLosesNoneOfThat` failed:
-by reading, a holder that falls silent but keeps its session was left alone for 4 s, and a list, which waits 2 s, got 503. A second try must let lists and drains outwait such a holder.
+`SealTest.aPreparedCommitAgesOnlyWhileItsHolderIsSilent`.

@@ -23,7 +23,7 @@ public interface Seals {
     /**
      * One such transaction.
      *
-     * @param age how long it has been prepared, else zero
+     * @param age if it is prepared, for how long its holder has been silent beyond what its size explains; else zero
      * @param place where and in which run of the server it was seen, in the store's own notation
      */
     record Unfinished(Seal seal, State state, Duration age, String place) {}

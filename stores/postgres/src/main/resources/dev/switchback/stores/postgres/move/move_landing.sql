@@ -154,7 +154,7 @@ BEGIN
   IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;
-  SET CONSTRAINTS ALL IMMEDIATE;
+  _ignored := ${code}.fire_now('ALL');
   _ignored := concat(set_config(${keysBeingPut}, '', true), CASE WHEN _parks THEN set_config(${parking}, '', true) END);
   _ignored := ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
 END $switchback$;

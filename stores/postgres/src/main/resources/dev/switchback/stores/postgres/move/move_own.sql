@@ -54,7 +54,7 @@ ${update}
     SET CONSTRAINTS ALL DEFERRED;
     _ignored := set_config(${keysBeingPut}, ARRAY[k]::text, true);
     _ignored := ${code}.store_exactly_one(k, _given);
-    SET CONSTRAINTS ALL IMMEDIATE;
+    _ignored := ${code}.fire_now('ALL');
     _ignored := set_config(${keysBeingPut}, '', true);
     -- Only land keeps a note of that.
     IF NOT ${isOld} AND current_setting(${reached}, true) <> '' THEN

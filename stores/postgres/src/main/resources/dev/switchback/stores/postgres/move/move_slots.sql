@@ -131,6 +131,7 @@ $switchback$;
 
 -- One is an orphan when a held one would be lost: its holder has gone, or has been silent for too long. A session that
 -- has gone on to other work is not silent, so its signs of life count only for a minute.
+-- While it has a holder, its age is that silence, less the time that it is given for its size.
 -- The list of sessions is read second, and afresh, or it might lack a holder that has just connected. It reads no view,
 -- which pg_dump forbids in its session.
 CREATE FUNCTION ${code}.prepared(_link integer)
@@ -140,13 +141,15 @@ BEGIN
   PERFORM pg_stat_clear_snapshot();
   RETURN QUERY
     SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', 5)::bigint, split_part(p.gid, ':', 6)::bigint,
-           (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint,
-           NOT EXISTS (
-             SELECT FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
-             WHERE (holder.backend_start > p.prepared) IS NOT TRUE
-               AND clock_timestamp() - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')
-                   <= coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, ${holdMillis}) * interval '1 ms')
-    FROM pg_prepared_xact() p
+           greatest(0, coalesce(silent_millis - (hold_millis - ${holdMillis}),
+                                extract(epoch FROM clock_timestamp() - p.prepared) * 1000))::bigint,
+           (silent_millis <= hold_millis) IS NOT TRUE
+    FROM pg_prepared_xact() p,
+      LATERAL (SELECT coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, ${holdMillis}) AS hold_millis, (
+        SELECT extract(epoch FROM clock_timestamp()
+                                  - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')) * 1000
+        FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
+        WHERE (holder.backend_start > p.prepared) IS NOT TRUE) AS silent_millis) times
     WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
       AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}(:\d{1,6})?$'
       AND starts_with(p.gid, concat(${preparedPrefix}, _link, ':'));

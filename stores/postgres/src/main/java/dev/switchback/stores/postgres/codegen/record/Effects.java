@@ -5,7 +5,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 
-/** Fills in effects.sql, and the functions of write_order.sql and shared_commit.sql. */
+/** Fills in effects.sql, and the functions of deferred.sql, write_order.sql and shared_commit.sql. */
 public record Effects(Blueprint blueprint) {
     String functions() {
         SqlTemplate template = blueprint
@@ -20,7 +20,7 @@ public record Effects(Blueprint blueprint) {
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
                                         + Sql.textArray(table.key()) + ")"));
         return template.render("codegen/record/effects#functions") + "\n"
-                + template.render("codegen/record/write_order#functions") + "\n"
+                + template.render("codegen/record/deferred#functions") + "\n" + template.render("codegen/record/write_order#functions") + "\n"
                 + template.render("codegen/record/shared_commit#functions") + "\n"
                 + new References(blueprint).functions();
     }

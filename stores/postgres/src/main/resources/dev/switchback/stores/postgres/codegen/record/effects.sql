@@ -71,24 +71,13 @@ BEGIN
   RETURN ${code}.is_plain_now();
 END $switchback$;
 
--- The user's triggers that wait for the commit, as a list for SET CONSTRAINTS, or null. A write can set off one on any table, and no
--- plan depends on those, so this is asked each time. That statement goes by name, and fails if a namesake cannot be deferred.
-CREATE FUNCTION ${code}.deferred_triggers() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
-          FROM pg_constraint k
-          WHERE CASE WHEN contype = 't' AND condeferred THEN
-            has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
-            AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
-            AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
-END $switchback$;
-
 -- A reply must show what they write.
 CREATE FUNCTION ${code}.fire_deferred(_triggers text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _ignored text := ${asTheUser};
 BEGIN
-  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _triggers);
+  _ignored := ${code}.fire_now(_triggers);
+  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
   _ignored := ${asPinned};
 END $switchback$;
 

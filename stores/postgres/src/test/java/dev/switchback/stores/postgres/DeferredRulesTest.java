@@ -1,0 +1,40 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Verdict;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** A deferred trigger posts two lines to a ledger that stays behind, and a deferred rule wants them to balance. */
+class DeferredRulesTest {
+    private static final String SCHEMA = """
+            CREATE TABLE payments (id int PRIMARY KEY, cents int);
+            CREATE TABLE ledger (cents int);
+            CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              INSERT INTO ledger VALUES (NEW.cents); INSERT INTO ledger VALUES (-5); RETURN NULL;
+            END $$;
+            CREATE FUNCTION balanced() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              IF (SELECT sum(cents) FROM ledger) <> 0 THEN RAISE check_violation; END IF; RETURN NULL;
+            END $$;
+            CREATE CONSTRAINT TRIGGER post AFTER INSERT ON payments INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post();
+            CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON ledger INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balanced()""";
+
+    @Test
+    void theRuleWaitsForBothLinesInARoutedWriteAndInALanding() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"payments\": [\"id\"]}"))) {
+            Rig.served(rig.send(Operation.Kind.PUT, "1", "{\"cents\": 5}"));
+            rig.start().fill().cutOver();
+            Rig.served(rig.send(Operation.Kind.PUT, "2", "{\"cents\": 5}"));
+            try (HeldSession session = rig.begin("INSERT INTO payments VALUES (3, 5), (4, 5)")) {
+                assertThat(session.commit()).isInstanceOf(Verdict.Yes.class);
+            }
+            try (HeldSession session = rig.begin("INSERT INTO payments VALUES (5, 6)")) {
+                assertThat(session.commit()).hasFieldOrPropertyWithValue("sqlState", "23514");
+            }
+            assertThat(rig.old.texts("TABLE ledger")).hasSize(8);
+        }
+    }
+}
