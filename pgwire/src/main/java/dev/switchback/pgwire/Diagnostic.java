@@ -50,7 +50,9 @@ public record Diagnostic(Map<Character, String> fields) {
     }
 
     /** The server's function that raised it, whose name is not translated as a message is. */
-    public String routine() {
+    public String context() { return fields.getOrDefault(CONTEXT, ""); }
+
+public String routine() {
         return fields.getOrDefault(ROUTINE, "");
     }
 

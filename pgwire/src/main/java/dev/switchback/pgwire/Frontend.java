@@ -59,13 +59,17 @@ public final class Frontend {
 
     /** Its parameters and its results are in binary form. */
     public static void bind(ByteBuf out, String portal, String statement, List<byte[]> parameters) {
+        bind(out, portal, statement, parameters, false);
+    }
+
+    public static void bind(ByteBuf out, String portal, String statement, List<byte[]> parameters, boolean givesText) {
         int begun = Wire.begin(out, BIND);
         Wire.writeText(Wire.writeText(out, portal), statement);
         out.writeShort(1).writeShort(BINARY).writeShort(parameters.size());
         for (byte[] parameter : parameters) {
             out.writeInt(parameter.length).writeBytes(parameter);
         }
-        Wire.end(out.writeShort(1).writeShort(BINARY), begun);
+        Wire.end(out.writeShort(1).writeShort(givesText ? 0 : BINARY), begun);
     }
 
     public static void execute(ByteBuf out, String portal) {

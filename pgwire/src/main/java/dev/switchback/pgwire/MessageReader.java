@@ -23,6 +23,11 @@ public final class MessageReader {
          * @throws WireException to have neither
          */
         boolean streams(char type, int bytes);
+
+        /** For one that is to come whole. After a no, both are asked again at the next call of {@link MessageReader#next}. */
+        default boolean hasRoomFor(int bytes) {
+            return true;
+        }
     }
 
     private final Policy policy;
@@ -69,6 +74,7 @@ public final class MessageReader {
             return new Part(type, unread.readSlice(size), true, true);
         }
         boolean streams = policy.streams(type, size);
+if (!streams && !policy.hasRoomFor(size)) { return null; }
         bytesToCome = size;
         if (streams) {
             ByteBuf first = take();
@@ -100,7 +106,14 @@ public final class MessageReader {
         return unread.readSlice(bytes);
     }
 
-    public int unreadBytes() {
+    /** While the policy is being asked: the beginning of that message's body. */
+    public ByteBuf peekBody() {
+        return unread.slice(unread.readerIndex() + Wire.HEADER_BYTES, SMALL_BYTES - Wire.HEADER_BYTES);
+    }
+
+public boolean isGathering() { return gathered != null; }
+
+public int unreadBytes() {
         return unread.readableBytes();
     }
 

@@ -77,7 +77,7 @@ final class AgentAttempt implements Channel.Receiver {
         opened.putHeader(DataRequest.HOP_MICROS, Integer.toString(link.hopMicros()))
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .exceptionHandler(_ -> closed())
-                .send(Buffer.buffer(Json.bytes(message)))
+                .send(JsonBuffer.of(message))
                 .onComplete(this::receive, _ -> closed());
     }
 

@@ -85,7 +85,7 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
             found.add(Blocker.of(
                     NOT_READY,
                     group.who() + " cannot log in to store " + store + ": " + group.loginFailure(),
-                    "give the role the same password there, and let the routers in"));
+                    "give the role the same password there, let the routers in, and end sessions that have an earlier password"));
         }
         List<Integer> links = DatabaseName.parse(group.database())
                 .links(dataset.slicing(), dataset.store().name());

@@ -1,5 +1,7 @@
 package dev.switchback.router.sql;
 
+import io.netty.buffer.ByteBuf;
+import dev.switchback.pgwire.Backend;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.switchback.pgwire.Diagnostic;
@@ -18,6 +20,22 @@ final class Answer {
     private @Nullable Consumer<Diagnostic> onFailure;
     private @Nullable Consumer<Diagnostic> onNotice;
     private @Nullable Shape shape;
+    private @Nullable Reader reader;
+
+    /** Takes a result of any size as it comes, with its values as text. */
+    interface Reader {
+        void describe(ByteBuf columns);
+
+        void addRow(List<byte @Nullable []> row);
+    }
+
+    static Answer passedTo(Reader reader) {
+        Answer answer = new Answer();
+        answer.reader = reader;
+        return answer;
+    }
+
+    boolean isPassedOn() { return reader != null; }
 
     static Answer describing(Shape shape) {
         Answer answer = new Answer();
@@ -38,13 +56,12 @@ final class Answer {
     }
 
     void addRow(List<byte @Nullable []> row) {
-        rows.add(row);
+        if (reader == null) { rows.add(row); } else { reader.addRow(row); }
     }
 
     void describe(Part description) {
         if (shape != null) {
-            shape.take(description);
-        }
+            shape.take(description); } else if (reader != null && description.type() == Backend.ROW_DESCRIPTION) { reader.describe(description.body()); }
     }
 
     void complete(String commandTag) {

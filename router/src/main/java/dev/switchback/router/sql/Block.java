@@ -32,7 +32,16 @@ record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
                         || modes.contains("isolation level serializable"));
     }
 
-    String beginSql() {
+    /** With what the session's default adds, where the block has said nothing of that matter. */
+    Block withDefault(String mode) {
+        return states(matterOf(mode)) ? this : begun(List.of(mode));
+    }
+
+    boolean states(String matter) {
+        return modes.stream().anyMatch(mode -> matterOf(mode).equals(matter));
+    }
+
+String beginSql() {
         return modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes);
     }
 }

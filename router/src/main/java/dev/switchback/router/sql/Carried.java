@@ -30,6 +30,7 @@ final class Carried {
     private final SessionClues clues;
     private final Prepared prepared;
     private final UnlistedTypes types;
+private final HeldCursors cursors;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
     private int heldBytes;
@@ -46,6 +47,7 @@ final class Carried {
     Carried(SessionClues clues, Prepared prepared, UnlistedTypes types) {
         this.types = types;
         this.clues = clues;
+this.cursors = new HeldCursors(clues);
         this.prepared = prepared;
     }
 
@@ -60,14 +62,13 @@ final class Carried {
     }
 
     /** The same, for a server that can no longer be asked. */
-    @Nullable
-    String anchorUnasked() {
+    @Nullable String anchorUnasked() { if (anchor == null && cursors.needTheirServer()) { return HeldCursors.ANCHOR; }
         return anchor == null && (changesRead < changes || hasUnknownStatement) ? UNREAD : anchor;
     }
 
-    int heldBytes() {
-        return heldBytes + clues.heldBytes();
-    }
+    long heldBytes() { return heldBytes + clues.heldBytes() + cursors.heldBytes(); }
+
+HeldCursors cursors() { return cursors; }
 
     boolean isChangedBy(Statement statement) {
         return prepared.changesSession(statement) || hasUnknownStatement;
@@ -158,8 +159,7 @@ final class Carried {
     private List<SqlPrepare> keep(List<List<@Nullable String>> rows, Upstream server) {
         boolean standardStrings = !"off".equals(server.parameters().get("standard_conforming_strings"));
         List<SqlPrepare> listed = new ArrayList<>();
-        settings.clear();
-        heldBytes = 0;
+        List<HeldCursor> held = new ArrayList<>(0); settings.clear(); heldBytes = 0;
         String found = clues.isUntraceable() ? "a setting whose name its SQL does not show" : null;
         for (List<@Nullable String> row : rows) {
             String name = String.valueOf(row.get(1));
@@ -175,10 +175,12 @@ final class Carried {
                     own.ifPresent(listed::add);
                     found = own.isPresent() ? found : "a prepared statement whose text the port cannot read";
                 }
-                default -> found = name;
+                case "cursor" -> held.add(new HeldCursor(name, value));
+default -> found = name;
             }
         }
         anchor = found;
+cursors.list(held);
         return listed;
     }
 
@@ -208,11 +210,18 @@ final class Carried {
                     refused -> refused.ifPresentOrElse(
                             name -> then.accept(
                                     PortErrors.cannotFollow("a value of " + name + " that the next server refuses")),
-                            () -> prepared.arriveAt(next, () -> then.accept(null))));
+                            () -> prepared.arriveAt(next, () -> declareCursors(next, then))));
         }
     }
 
-    /** Tells the name of one that was refused, among them or among those that were sent before. */
+    private void declareCursors(Upstream next, Restored then) {
+        cursors.declareAt(next, areThere -> {
+            cursors.noteArrived();
+            then.accept(areThere ? null : PortErrors.cannotFollow(HeldCursors.ANCHOR));
+        });
+    }
+
+/** Tells the name of one that was refused, among them or among those that were sent before. */
     private void makeSettings(Upstream server, Map<String, Answer> made, Consumer<Optional<String>> then) {
         settings.forEach((name, value) -> made.put(name, server.run(MAKE_SETTING, name, value)));
         server.whenQuiet(() -> then.accept(made.entrySet().stream()

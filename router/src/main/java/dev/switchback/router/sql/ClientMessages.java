@@ -1,5 +1,7 @@
 package dev.switchback.router.sql;
 
+import java.util.function.Predicate;
+import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.MessageReader;
 import dev.switchback.pgwire.Part;
@@ -15,30 +17,50 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A client's messages in their order, with simple queries cut into pieces. It keeps those that may have to be sent again. */
-final class ClientMessages {
+final class ClientMessages implements MessageReader.Policy {
+/** A query is held beside the piece that is cut from it. */
+private static final int COPIES = 2;
     private static final int REPLAY_BYTES = 256 << 10;
     private static final int BYTES_PER_MESSAGE = 48;
     private static final String TYPES = "BCDEFHPQSXcdf";
 
     private final SessionMemory memory;
+private final SessionMemory.Intake intake;
+private final Predicate<String> isCall;
     private final Function<CharSequence, StatementCutter> cutters;
-    private final MessageReader reader = new MessageReader(this::streams);
+    private final MessageReader reader = new MessageReader(this);
     private final ArrayDeque<Message> returned = new ArrayDeque<>(2);
     private long returnedBytes;
     private @Nullable List<Message> replay;
     private long replayBytes;
+
+/** Those of a Bind that was gathered so that it could be kept. */
+private long argumentBytes;
     private @Nullable Query query;
     private boolean midMessage;
 
-    ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters) {
+    /** @param isCall whether the prepared statement of that name calls a procedure */
+ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters, Predicate<String> isCall) {
+this.isCall = isCall;
+// The session asks for its next message after any event.
+this.intake = memory.new Intake(COPIES, () -> {});
         this.memory = memory;
         this.cutters = cutters;
     }
 
+    @Override
+    public boolean hasRoomFor(int bytes) {
+        return intake.admits(bytes);
+    }
+
+    /** If the procedure turns out to commit, it is sent again outside a block. */
+    private boolean bindsACall(int bytes) {
+        return bytes <= memory.longestWhole() && isCall.test(Wire.readText(Wire.skipText(reader.peekBody())));
+    }
+
     /** SQL has to be read whole. */
-    private boolean streams(char type, int bytes) {
-        if (type == Frontend.QUERY || type == Frontend.PARSE) {
-            memory.requireForWhole(bytes);
+    @Override
+    public boolean streams(char type, int bytes) { if (type == Frontend.QUERY || type == Frontend.PARSE || (type == Frontend.BIND && bindsACall(bytes))) {
             return false;
         }
         if (type == Frontend.BIND || type == Frontend.COPY_DATA || type == Frontend.FUNCTION_CALL) {
@@ -55,8 +77,15 @@ final class ClientMessages {
         return reader.unreadBytes() >= Buffers.FULL_BYTES;
     }
 
-    long heldBytes() {
-        return reader.heldBytes() + returnedBytes + replayBytes + (query == null ? 0 : query.sql.length());
+    /** @param unsentBytes what waits to go to the server. That is outside the heap, so it counts only where it is more than what is kept here. */
+    long heldBytes(long unsentBytes) {
+        long messages = Math.max(returnedBytes + replayBytes, unsentBytes);
+        long text = query == null ? 0 : query.sql.length();
+        return reader.heldBytes() + (query != null && query.isCut ? messages + text : Math.max(messages, text));
+    }
+
+    boolean isGathering() {
+        return reader.isGathering();
     }
 
     @Nullable
@@ -97,6 +126,7 @@ final class ClientMessages {
         midMessage = !message.isWhole();
         if (replay != null && fitsReplay(message)) {
             replay.add(message);
+argumentBytes = bringsArguments(message) ? weight(message) : argumentBytes;
             replayBytes += weight(message);
         } else {
             endReplay();
@@ -145,10 +175,14 @@ final class ClientMessages {
     /** The first always does, if it is whole, since it is held anyway. */
     boolean fitsReplay(Message message) {
         return message.isWhole()
-                && (replayBytes == 0 || replayBytes + weight(message) <= REPLAY_BYTES || isSync(message));
+                && (replayBytes == 0 || replayBytes - argumentBytes + weight(message) <= REPLAY_BYTES || bringsArguments(message) || isSync(message));
     }
 
-    private static boolean isSync(Message message) {
+    private boolean bringsArguments(Message message) {
+        return argumentBytes == 0 && message.type() == Frontend.BIND && weight(message) > REPLAY_BYTES / 2;
+    }
+
+private static boolean isSync(Message message) {
         return message.type() == Frontend.SYNC;
     }
 
@@ -179,6 +213,7 @@ final class ClientMessages {
         private final StatementCutter cutter;
         private StatementCutter.@Nullable Piece upcoming;
         private int start;
+private boolean isCut;
 
         Query(Message whole) {
             this.whole = whole;
@@ -198,9 +233,9 @@ final class ClientMessages {
             upcoming = cutter.next();
             byte[] bytes = whole.bytes();
             if (start > 0 || upcoming != null) {
-                ByteBuf cut = Unpooled.buffer(piece.end() - start + Long.BYTES);
-                Frontend.query(cut, sql.subSequence(start, piece.end(), false));
-                bytes = ByteBufUtil.getBytes(cut);
+                isCut = true;
+bytes = new byte[Wire.HEADER_BYTES + piece.end() - start + 1];
+Frontend.query(Unpooled.wrappedBuffer(bytes).clear(), sql.subSequence(start, piece.end(), false));
             }
             start = piece.end();
             return new Message(Frontend.QUERY, bytes, true, piece.statement());

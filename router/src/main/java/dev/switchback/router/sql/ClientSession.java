@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import io.netty.buffer.Unpooled;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.Diagnostic;
@@ -55,6 +56,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private boolean readsLater;
     private boolean following;
     private boolean stopping;
+private boolean awaitsLastReply;
     private boolean closed;
 
     /** @throws SqlRefusal if the client's database name leads nowhere */
@@ -65,12 +67,12 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.cancelKey = cancelKey;
         this.database = sessions.databases().named(Wire.decoded(credentials.database()));
         this.loop = new Loop(client.eventLoop(), this::advance, this::fail);
-        this.memory = new SessionMemory(sessions.room());
-        this.inbox = new ClientMessages(memory, this::cutter);
+        this.memory = new SessionMemory(sessions.room(), loop);
         this.replies = new Replies(client);
         this.clues = new SessionClues(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
-        this.carried = new Carried(clues, prepared, types.unlisted());
+        this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
+this.carried = new Carried(clues, prepared, types.unlisted());
         StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
@@ -117,15 +119,17 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         return seat.backend();
     }
 
-    private void advance() {
+    /** Any thread may ask. */
+String password() { return credentials.password(); }
+
+private void advance() {
         if (!closed) {
             conversation.advance();
         }
         Transaction transaction = conversation.transactions().current();
         if (!client.isActive() && (transaction == null || !transaction.isHeld)) {
             close(null);
-        } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) {
-            close(PortErrors.STOPPING);
+        } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) { closeOnceAllIsSent();
         } else if (!closed && isIdle() && !seat.isSearching()) {
             keepStateKnown();
         }
@@ -138,9 +142,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             server.setReading(!client.isActive() || (client.isWritable() && !replies.isFull()));
         }
         client.config().setAutoRead(!inbox.isFull());
-        memory.resize(ownBytes
-                + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
-                + inbox.heldBytes()
+        if (conversation.isBetweenRequests() && !inbox.isGathering()) { memory.endReservation(); }
+memory.resize(ownBytes + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
+                + inbox.heldBytes(server == null ? 0 : server.unsentBytes())
                 + replies.heldBytes()
                 + prepared.heldBytes()
                 + carried.heldBytes()
@@ -148,7 +152,16 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
                 + (server == null ? 0 : server.heldBytes()));
     }
 
-    private void keepStateKnown() {
+    private void closeOnceAllIsSent() {
+        if (Buffers.unsentBytes(client, null) == 0) {
+            close(PortErrors.STOPPING);
+        } else if (!awaitsLastReply) {
+            awaitsLastReply = true;
+            var _ = client.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> loop.soon(() -> awaitsLastReply = false));
+        }
+    }
+
+private void keepStateKnown() {
         Upstream server = seat.server();
         String anchor = carried.anchorUnasked();
         if (server == null && anchor != null) {
@@ -294,7 +307,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         conversation.stop();
         seat.close();
         replies.close(told, open != null);
-        memory.resize(0);
+        memory.endReservation();
+memory.resize(0);
         sessions.forget(cancelKey);
     }
 

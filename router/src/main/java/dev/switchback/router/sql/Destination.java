@@ -14,7 +14,7 @@ import java.util.Map;
  */
 public record Destination(String name, Server server, String enterSql, Map<Integer, String> typeNames) {
     /**
-     * A session keeps its connection for as long as this stays equal.
+     * A session keeps its connection for as long as its host and database are still here.
      *
      * @param hosts tried in order, until one takes writes
      * @param sslMode as libpq knows it, or empty if nobody chose one

@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import java.util.function.BiConsumer;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.SqlState;
@@ -45,6 +46,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private @Nullable Dismissal dismissal;
     private @Nullable Future<?> lastRead;
     private boolean hasReadLast;
+private boolean hasTakenCursors;
     private boolean isRestoring;
     private boolean doubted;
     private volatile @Nullable String backend;
@@ -89,21 +91,41 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     /** Whether the routes lead somewhere else now. */
     boolean isAstray() {
         try {
-            return present != null
-                    && !database.destination().server().equals(present.store().server());
+            takeNewAddress();
+            return present != null && !database.destination().server().equals(present.store().server());
         } catch (SqlRefusal leadsNowhere) {
             return false;
         }
     }
 
-    boolean isAbandoned() {
+    /** A connection stays for as long as its own host is in the shard's address. Its store is entered again under that. */
+    private void takeNewAddress() {
+        Found was = present;
+        if (was == null || isSearching()) {
+            return;
+        }
+        try {
+            Destination now = database.destination();
+            Destination.Server before = was.store().server();
+            if (!now.server().equals(before) && now.server().database().equals(before.database())
+                    && now.server().hosts().contains(was.server().host())) {
+                present = new Found(now, was.server(), was.entry(), was.startedAt(), was.process());
+                entry = null;
+            }
+        } catch (SqlRefusal leadsNowhere) {
+            // The next search tells the client.
+        }
+    }
+
+boolean isAbandoned() {
         return present != null && database.hasAbandoned(present.store()) && isAstray();
     }
 
     void find(boolean onlyLogsIn, Runnable then, Consumer<Diagnostic> otherwise) {
-        waiter = new Waiter(then, otherwise);
+        takeNewAddress();
+waiter = new Waiter(then, otherwise);
         entry = null;
-        hasReadLast = false;
+        hasReadLast = hasTakenCursors = false;
         search(onlyLogsIn);
     }
 
@@ -129,7 +151,8 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     }
 
     void routesChanged() {
-        runCheck.routesChanged(present);
+        takeNewAddress();
+runCheck.routesChanged(present);
         Spare.Held held = spare.held();
         if (held != null && database.hasAbandoned(held.store())) {
             spare.drop();
@@ -152,10 +175,14 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         if (server == null || hasReadLast || lastRead != null) {
             return;
         }
+        readLast(server, carried::readAll);
+    }
+
+    private void readLast(Upstream server, BiConsumer<Upstream, Runnable> reading) {
         Future<?> timer = loop.after(
                 isAbandoned() ? ABANDONED_PATIENCE : LAST_READ_PATIENCE, () -> server.cut(Upstream.Loss.SILENT));
         lastRead = timer;
-        carried.readAll(server, () -> {
+        reading.accept(server, () -> {
             timer.cancel(false);
             lastRead = null;
             hasReadLast = true;
@@ -185,8 +212,12 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
             settleIn(next);
             return;
         }
-        if (present != null) {
-            leave(present, next.entry());
+        if (present != null && !hasTakenCursors && carried.cursors().needTheirServer()) {
+            hasTakenCursors = true;
+            readLast(present.server(), carried.cursors()::takeFrom);
+            return;
+        }
+        if (present != null) { leave(present, next.entry());
         }
         if (dismissal != null && (!dismissal.runHasEnded().getNow(false) || isSameRun(dismissal.from(), next))) {
             host.close(dismissal.lastWords());
@@ -243,8 +274,9 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         }
     }
 
-    @Override
-    public void replied(Part reply) {
+    @Override public void lockedOut(Diagnostic why) { host.close(why); }
+
+@Override public void replied(Part reply) {
         host.replied(reply);
     }
 
@@ -268,6 +300,10 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
             lostPresent(present, loss);
         }
         if (wasNext) {
+            if (hasTakenCursors && present != null) {
+                // Its cursors have been used up, so the session cannot stay there after all.
+                present.server().cut(Upstream.Loss.SILENT);
+            }
             search(false);
         }
     }

@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import dev.switchback.pgwire.WireException;
 import dev.switchback.protocol.sql.SqlLexer;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class SessionClues {
     private boolean untraceable;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
+private boolean fetchesByNumber;
+private boolean hasRenumberedRows;
 
     SessionClues(Map<String, String> login) {
         login.keySet().forEach(this::noteMention);
@@ -90,7 +93,25 @@ final class SessionClues {
         return oid == SET_CONFIG_OID || (oid >= FIRST_ADVISORY_OID && oid <= LAST_ADVISORY_OID);
     }
 
-    void noteDynamicSql() {
+    /** Says whether a handoff may leave out the rows that a cursor has passed, and takes it that it does. */
+    boolean mayRenumberRows() {
+        hasRenumberedRows = true;
+        return !fetchesByNumber;
+    }
+
+    /** Ends the session if that could give another row than it would have. */
+    void noteFetchByNumber() {
+        fetchesByNumber = true;
+        if (hasRenumberedRows) {
+            throw new WireException(PortErrors.cannotFollow(HeldCursors.ANCHOR + " that is read by its rows' numbers"));
+        }
+    }
+
+    void noteNoHeldCursor() {
+        hasRenumberedRows = false;
+    }
+
+void noteDynamicSql() {
         hasDynamicSql = true;
     }
 

@@ -133,10 +133,8 @@ public final class SqlPort {
                                 facts.role().equals(role) && facts.database().equals(database))
                         .isPresent())
                 .toList();
-        if (alike.isEmpty()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return alike.getFirst().expect(other, true).thenCompose(refusal -> {
+        
+        return tryEachPassword(alike, other).thenCompose(refusal -> {
             if (refusal.isPresent()) {
                 return CompletableFuture.completedFuture(refusal);
             }
@@ -148,7 +146,17 @@ public final class SqlPort {
         });
     }
 
-    /** Takes no more connections, and ends each session as soon as it has no transaction. */
+    /** Sessions from before a password was changed have the earlier one. */
+    private static CompletableFuture<Optional<String>> tryEachPassword(List<ClientSession> alike, Destination other) {
+        return alike.stream()
+                .collect(Collectors.toMap(ClientSession::password, session -> session, (first, _) -> first))
+                .values().stream()
+                .map(session -> session.expect(other, true))
+                .reduce(CompletableFuture.completedFuture(Optional.empty()),
+                        (all, next) -> all.thenCombine(next, (refusal, later) -> refusal.or(() -> later)));
+    }
+
+/** Takes no more connections, and ends each session as soon as it has no transaction. */
     public void stop() {
         listener.close().awaitUninterruptibly();
         sessions.stop();

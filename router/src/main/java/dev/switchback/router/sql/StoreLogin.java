@@ -42,7 +42,10 @@ final class StoreLogin {
         return failure.is(SqlState.CONNECTION_FAILURE) || failure.code().startsWith("57");
     }
 
-    Endpoints endpoints() {
+    /** As after a change of its password, or of its right to connect. */
+static boolean refusesTheRole(Diagnostic failure) { return failure.code().startsWith("28") || failure.is("42501"); }
+
+Endpoints endpoints() {
         return endpoints;
     }
 

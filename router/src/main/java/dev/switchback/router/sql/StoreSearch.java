@@ -43,6 +43,9 @@ final class StoreSearch {
         void found(Found found);
 
         void notFound(Diagnostic why);
+
+/** The session can never log in again, and must end so that its pool replaces it. */
+void lockedOut(Diagnostic why);
     }
 
     private final Loop loop;
@@ -153,13 +156,15 @@ final class StoreSearch {
     /** A store that is only being tried may well not know the role, so only the first one's word ends a login. */
     private void refused(Destination store, Diagnostic why) {
         if (onlyLogsIn && first != null && first.server().equals(store.server()) && !StoreLogin.mayPass(why)) {
-            fail(why);
-        } else {
-            closed(store, why);
-        }
-    }
+            fail(why); } else if (!onlyLogsIn && !over && isLastTried(store) && StoreLogin.refusesTheRole(why)) {
+            stop();
+            host.lockedOut(PortErrors.of(SqlState.ADMIN_SHUTDOWN,
+                    "the session had to log in to " + store.name() + " and could not, so connect again: " + why.message()));
+        } else { closed(store, why); } }
 
-    private void enter(Destination store, Upstream server) {
+    private boolean isLastTried(Destination store) { return last != null && last.server().equals(store.server()); }
+
+private void enter(Destination store, Upstream server) {
         Answer started = server.run(STARTED_AT);
         Answer process = server.run(PROCESS);
         Answer entered = server.run(Wire.encoded(store.enterSql()));

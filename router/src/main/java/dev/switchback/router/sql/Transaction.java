@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import java.util.regex.Pattern;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ final class Transaction {
 
     private static final String WROTE = "SB001";
     private static final int MOST_NOTES = 1000;
+
+/** A settlement covers all earlier commits, so of notes that differ only in this, one will do. */
+private static final Pattern TRANSACTION_ID = Pattern.compile("\"transaction\" ?: ?\\d+");
 
     enum Stage {
         /** In no block, so the server commits by itself. */
@@ -113,13 +117,16 @@ final class Transaction {
     /** Says whether the notice is the port's, and not for the client. */
     boolean take(Diagnostic notice) {
         standbysMayLackIt |= notice.routine().equals("SyncRepWaitForLSN");
-        if (notice.is(WROTE) && !notes.contains(notice.message())) {
+        if (notice.is(WROTE) && notes.stream().map(Transaction::subjectOf).noneMatch(subjectOf(notice.message())::equals)) {
             if (notes.size() == MOST_NOTES || notice.message().length() > MOST_NOTES) {
                 throw PortErrors.ending(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction raised " + WROTE + " too often");
             }
             notes.add(notice.message());
         }
-        return notice.code().startsWith(OWN_CLASS);
-    }
+        return isOurs(notice); }
+
+static boolean isOurs(Diagnostic notice) { return notice.code().startsWith(OWN_CLASS); }
+
+private static String subjectOf(String note) { return TRANSACTION_ID.matcher(note).replaceFirst(""); }
 }

@@ -53,6 +53,7 @@ final class Transactions {
     private int tries;
     private long firstTryNanos;
     private boolean hasLostServer;
+private boolean hasAskedModes;
     private boolean hasOutwaitedOrphans;
 
     Transactions(Loop loop, SessionParts parts, Host host) {
@@ -84,7 +85,7 @@ final class Transactions {
 
     void noteRequestOver() {
         tries = 0;
-        hasLostServer = hasOutwaitedOrphans = nextIsBare = nextIsWatched = runsAgain = false;
+        hasLostServer = hasAskedModes = hasOutwaitedOrphans = nextIsBare = nextIsWatched = runsAgain = false;
         endReplay();
     }
 
@@ -140,7 +141,35 @@ final class Transactions {
         }
     }
 
-    /** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */
+    /**
+     * A block can be a report that holds no gate by the session's defaults too. Says whether the server has to be asked for those, and
+     * so the block's first message must come again.
+     */
+    boolean awaitsDefaultModes(Upstream server, Entry entry) {
+        if (open != null || !block.isOpen() || entry.mode() == Entry.Mode.NEW) {
+            return false;
+        }
+        boolean isReadOnly = block.modes().contains("read only")
+                || (!block.states("read") && "on".equals(server.parameters().get("default_transaction_read_only")));
+        if (!isReadOnly || (block.states("isolation") ? block.states("read") : server.readsCommitted) || hasAskedModes) {
+            return false;
+        }
+        hasAskedModes = true;
+        host.pause();
+        Answer level = server.run("SHOW default_transaction_isolation");
+        Answer readOnly = server.run("SHOW default_transaction_read_only");
+        server.whenQuiet(() -> {
+            server.readsCommitted = level.text().endsWith("committed");
+            if (readOnly.succeeded()) {
+                block = block.withDefault("isolation level " + level.text())
+                        .withDefault(readOnly.text().equals("on") ? "read only" : "read write");
+            }
+            host.resume();
+        });
+        return true;
+    }
+
+/** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */
     boolean takesModes(Statement statement) {
         if (statement.kind() != Kind.SETUP || statement.modes().isEmpty() || open != null || !block.isOpen()) {
             return false;

@@ -25,7 +25,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One server connection, which carries the client's messages and the port's own statements between them. */
-final class Upstream extends ChannelInboundHandlerAdapter {
+final class Upstream extends ChannelInboundHandlerAdapter implements MessageReader.Policy {
+/** The large message is a seal's parcel, which goes on as Base64, beside the request that holds that. */
+private static final int COPIES = 3;
     private static final int MOST_DUES = 1024;
     private static final int BYTES_PER_DUE = 48;
 
@@ -51,12 +53,12 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     }
 
     private final Loop loop;
-    private final SessionMemory memory;
+    private final SessionMemory.Intake intake;
     private final Listener listener;
     private final Endpoint endpoint;
     private final Channel channel;
     private final long cancelKey;
-    private final MessageReader reader = new MessageReader(this::streams);
+    private final MessageReader reader = new MessageReader(this);
     private final Dues dues = new Dues();
     private Map<String, String> parameters;
     private @Nullable ByteBuf out;
@@ -68,14 +70,18 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     private boolean hurried;
     private boolean serving;
     private boolean dropped;
+private boolean isReleased;
     private Loss ifClosed = Loss.SILENT;
 
     /** A read of this session's has reached a volatile function that its text did not show. */
     boolean hidesCalls;
 
+/** That was its default level when it was last asked, and no statement has been seen to change the session since. */
+boolean readsCommitted;
+
     Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
-        this.memory = memory;
+        this.intake = memory.new Intake(COPIES, this::receiveAll);
         this.listener = listener;
         this.endpoint = endpoint;
         this.channel = login.channel();
@@ -85,7 +91,9 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(this);
     }
 
-    /** As the server has reported them. It is another map after each change. */
+    Destination.Host host() { return new Destination.Host(endpoint.host(), endpoint.port()); }
+
+/** As the server has reported them. It is another map after each change. */
     Map<String, String> parameters() {
         return parameters;
     }
@@ -118,8 +126,9 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     }
 
     long heldBytes() {
-        return reader.heldBytes() + (long) dues.size() * BYTES_PER_DUE + Buffers.unsentBytes(channel, out);
-    }
+        return reader.heldBytes() + (long) dues.size() * BYTES_PER_DUE; }
+
+long unsentBytes() { return Buffers.unsentBytes(channel, out); }
 
     /** Sends a message of the client's, or the first part of one. */
     void forward(byte[] message, boolean isWhole, @Nullable Runnable ifRefused) {
@@ -175,13 +184,15 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         for (String value : values) {
             bound.add(value.getBytes(ISO_8859_1));
         }
-        // One that failed has left its statement behind.
-        closeOwn();
-        Answer answer = new Answer();
+        return run(sql, bound, new Answer()); }
+
+Answer run(String sql, List<byte[]> bound, Answer answer) {
+// One that failed has left its statement behind.
+closeOwn();
         Frontend.parse(out(), OWN, sql);
         expect(Frontend.PARSE, answer, null, null);
-        Frontend.bind(out(), OWN, OWN, bound);
-        expect(Frontend.BIND, answer, null, null);
+        Frontend.bind(out(), OWN, OWN, bound, answer.isPassedOn()); expect(Frontend.BIND, answer, null, null);
+if (answer.isPassedOn()) { Frontend.describe(out(), OWN); expect(Frontend.DESCRIBE, answer, null, null); }
         Frontend.execute(out(), OWN);
         expect(Frontend.EXECUTE, answer, null, null);
         closeOwn();
@@ -277,7 +288,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
     }
 
     void setReading(boolean reading) {
-        channel.config().setAutoRead(reading);
+        channel.config().setAutoRead(reading && !intake.isWaiting());
     }
 
     Future<?> cancel() {
@@ -325,26 +336,19 @@ final class Upstream extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean streams(char type, int bytes) {
+    @Override public boolean streams(char type, int bytes) {
         boolean isData = type == Backend.DATA_ROW || type == Backend.COPY_DATA || type == Backend.FUNCTION_RESULT;
-        if (isData && dues.isAtClients()) {
-            return true;
-        }
-        memory.requireForWhole(bytes);
-        return false;
-    }
+        return isData && dues.isAtClients(); }
+
+@Override public boolean hasRoomFor(int bytes) { return intake.admits(bytes); }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         reads++;
         reader.add((ByteBuf) message);
-        loop.run(() -> {
-            Part part;
-            while (!dropped && (part = reader.next()) != null) {
-                receive(part);
-            }
-        });
-    }
+        loop.run(this::receiveAll); }
+
+private void receiveAll() { Part part; while (!dropped && !isReleased && (part = reader.next()) != null) { receive(part); } }
 
     private void receive(Part part) {
         Answer answer = dues.answer();
@@ -411,6 +415,7 @@ final class Upstream extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        reader.release();
+        isReleased = true;
+reader.release();
     }
 }

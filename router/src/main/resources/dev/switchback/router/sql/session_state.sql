@@ -26,9 +26,11 @@ SELECT kind, name, value FROM (
   UNION ALL
   SELECT 4, 'statement', name, statement FROM pg_catalog.pg_prepared_statements WHERE from_sql
   UNION ALL
+  SELECT 4, 'cursor', name, CASE WHEN is_binary THEN 'BINARY ' ELSE '' END || CASE WHEN is_scrollable THEN 'SCROLL' ELSE 'NO SCROLL' END
+  FROM pg_catalog.pg_cursors WHERE is_holdable
+  UNION ALL
   SELECT 5, 'anchor', name, '' FROM (VALUES
     ('a LISTEN', EXISTS (SELECT FROM pg_catalog.pg_listening_channels())),
-    ('a cursor WITH HOLD', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)),
     ('an advisory lock', EXISTS (
       SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'advisory')),
     ('a temporary table', EXISTS (

@@ -1,5 +1,7 @@
 package dev.switchback.router.sql;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import static dev.switchback.router.sql.RawClient.SYNC;
 import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.message;
@@ -90,8 +92,41 @@ class BoundsTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+    void severalQueriesAtTheLimitTakeTurns(String form) {
+        router.capacityBytes = 48 << 20;
+        int length = (16 << 20) - 100;
+        try (RawClient one = client(); RawClient two = client(); RawClient three = client(); RawClient four = client()) {
+            List<RawClient> all = List.of(one, two, three, four);
+            all.forEach(each -> each.send(query(form.formatted("SELECT length('" + "x".repeat(length) + "')"))));
+
+            assertThat(all).map(RawClient::read).allSatisfy(reply -> assertThat(reply).contains("D:" + length));
+        }
+    }
+
     @Test
-    void aSessionThatHoardsStatementsEndsAlone() {
+    void aLargeCommitCountsUntilItHasLandedAndTheNextWaitsForItsRoom() throws InterruptedException {
+        router.capacityBytes = ROOM_BYTES;
+        router.parcelBytes = ROOM_BYTES / 5;
+        store.turn("NEW");
+        try (RawClient first = client(); RawClient second = client()) {
+            router.hold("land");
+            first.send(query("INSERT INTO notes VALUES (1)"));
+            CompletableFuture<Object> landing = router.awaitHeld("land");
+            second.send(query("INSERT INTO notes VALUES (2)"));
+            await(() -> !store.ids().isEmpty() || store.texts(
+                    "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL").size() == 2);
+            assertSilent(second);
+            long used = router.usedBytes.get();
+            landing.complete(Optional.empty());
+
+            assertThat(used).isGreaterThan(2L * router.parcelBytes);
+            assertThat(List.of(first.read(), second.read())).containsOnly("C:INSERT 0 1 Z:I");
+        }
+    }
+
+@Test void aSessionThatHoardsStatementsEndsAlone() {
         router.capacityBytes = ROOM_BYTES;
         try (RawClient hoarder = client();
                 RawClient other = client()) {
@@ -183,7 +218,22 @@ class BoundsTest extends PortFixture {
     }
 
     @Test
-    void aTransactionThatOutlastsTheRoutersPatienceIsCut() throws Exception {
+    void andSendsAllOfAReplyThatIsReadSlowly() throws Exception {
+        router.capacityBytes = 256 << 20;
+        try (RawClient slow = client(); RawClient idle = client()) {
+            slow.setReading(false);
+            slow.send(query("DO $$ BEGIN PERFORM pg_advisory_lock(5); RAISE '%', repeat('x', " + LARGE_BYTES + "); END $$"));
+            await(() -> !store.texts("SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)"
+                    + " WHERE datname = current_database() AND locktype = 'advisory' AND state = 'idle'").isEmpty());
+            port.stop();
+            idle.read();
+            slow.setReading(true);
+
+            assertThat(slow.read()).isEqualTo("E:P0001 Z:I");
+        }
+    }
+
+@Test void aTransactionThatOutlastsTheRoutersPatienceIsCut() throws Exception {
         try (RawClient busy = client()) {
             busy.ask("BEGIN; INSERT INTO notes VALUES (1)");
             port.close(Duration.ZERO);

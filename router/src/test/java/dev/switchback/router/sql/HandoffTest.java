@@ -69,7 +69,6 @@ class HandoffTest extends PortFixture {
             CREATE TEMP TABLE notes (id int)                   | a temporary table
             DO $$ BEGIN EXECUTE format('SET app.%I = 1', 'x'); END $$ | a setting whose name its SQL does not show
             DO $$ BEGIN EXECUTE 'SET ' || 'app.x = 1'; END $$  | a setting whose name its SQL does not show
-            DECLARE c CURSOR WITH HOLD FOR SELECT 1            | a cursor WITH HOLD
             SELECT set_config(concat('app.', 'x'), '1', false) | a setting whose name its SQL does not show
             """)
     void whatCannotFollowIsReportedAndThenEndsItsIdleSession(String making, String anchor) throws Exception {

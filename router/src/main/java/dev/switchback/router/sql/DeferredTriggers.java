@@ -1,0 +1,62 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fires a transaction's deferred triggers ahead of its seal, as the client's role. Unlike a commit, SET CONSTRAINTS also checks what those
+ * write after each of their statements. So if a rule fails there, they are taken back and fired in turns.
+ */
+final class DeferredTriggers {
+    private static final String SAVEPOINT = "SAVEPOINT switchback_fires";
+    private static final String IN_TURNS = SqlFile.named("fire_in_turns.sql");
+
+    /** An error's context quotes the statements that it came from, in any language. */
+    private static final Pattern INSIDE_A_WRITE = Pattern.compile("(?i)\\b(?:insert|update|delete|merge)\\b");
+
+    /** A conflict, a lack of resources, a timeout or a cancel. */
+    private static final Pattern NO_RULES = Pattern.compile("(?:40|5).*");
+
+    private final Upstream server;
+    private final Consumer<Diagnostic> tell;
+    private boolean inTurns;
+
+    /** The second try leaves out as many as the first has passed on. */
+    private long noticesTold;
+
+    private @Nullable Diagnostic failure;
+
+    DeferredTriggers(Upstream server, Consumer<Diagnostic> tell) {
+        this.server = server;
+        this.tell = tell;
+    }
+
+    private void notice(Diagnostic notice) {
+        noticesTold += inTurns ? -1 : 1;
+        if (!inTurns || noticesTold < 0 || Transaction.isOurs(notice)) {
+            tell.accept(notice);
+        }
+    }
+
+    /** A second time only if the first {@link #wasTooEarly}. */
+    void fire() {
+        inTurns = failure != null;
+        failure = null;
+        List<String> statements = new ArrayList<>(inTurns ? List.of("ROLLBACK TO " + SAVEPOINT, IN_TURNS) : List.of(SAVEPOINT));
+        statements.addAll(List.of("SET CONSTRAINTS ALL IMMEDIATE", "RELEASE " + SAVEPOINT));
+        statements.forEach(sql -> server.run(sql).onNotice(this::notice).onFailure(error -> failure = error));
+    }
+
+    @Nullable Diagnostic failure() {
+        return failure;
+    }
+
+    boolean wasTooEarly() {
+        return !inTurns && failure != null && !NO_RULES.matcher(failure.code()).matches()
+                && INSIDE_A_WRITE.matcher(failure.context()).find();
+    }
+}
