@@ -50,9 +50,11 @@ public record Diagnostic(Map<Character, String> fields) {
     }
 
     /** The server's function that raised it, whose name is not translated as a message is. */
-    public String context() { return fields.getOrDefault(CONTEXT, ""); }
+    public String context() {
+        return fields.getOrDefault(CONTEXT, "");
+    }
 
-public String routine() {
+    public String routine() {
         return fields.getOrDefault(ROUTINE, "");
     }
 

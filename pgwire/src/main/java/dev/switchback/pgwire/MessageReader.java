@@ -74,7 +74,9 @@ public final class MessageReader {
             return new Part(type, unread.readSlice(size), true, true);
         }
         boolean streams = policy.streams(type, size);
-if (!streams && !policy.hasRoomFor(size)) { return null; }
+        if (!streams && !policy.hasRoomFor(size)) {
+            return null;
+        }
         bytesToCome = size;
         if (streams) {
             ByteBuf first = take();
@@ -111,9 +113,11 @@ if (!streams && !policy.hasRoomFor(size)) { return null; }
         return unread.slice(unread.readerIndex() + Wire.HEADER_BYTES, SMALL_BYTES - Wire.HEADER_BYTES);
     }
 
-public boolean isGathering() { return gathered != null; }
+    public boolean isGathering() {
+        return gathered != null;
+    }
 
-public int unreadBytes() {
+    public int unreadBytes() {
         return unread.readableBytes();
     }
 

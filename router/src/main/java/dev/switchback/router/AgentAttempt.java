@@ -11,7 +11,6 @@ import dev.switchback.router.AgentLink.Outcome;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;

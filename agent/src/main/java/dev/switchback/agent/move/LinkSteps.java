@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import java.util.concurrent.CompletableFuture;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
@@ -303,7 +303,9 @@ final class LinkSteps {
                 refreshes.passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {
-            if (e instanceof StoreException failure && failure.kind() == StoreException.Kind.CONTENDED && !failure.holders().isEmpty()) {
+            if (e instanceof StoreException failure
+                    && failure.kind() == StoreException.Kind.CONTENDED
+                    && !failure.holders().isEmpty()) {
                 heldUp.complete(failure);
                 return;
             }

@@ -82,10 +82,11 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
         String store = dataset.running().plan().store();
         Stream.Builder<Blocker> found = Stream.builder();
         if (group.loginFailure() != null) {
-            found.add(Blocker.of(
-                    NOT_READY,
-                    group.who() + " cannot log in to store " + store + ": " + group.loginFailure(),
-                    "give the role the same password there, let the routers in, and end sessions that have an earlier password"));
+            found.add(
+                    Blocker.of(
+                            NOT_READY,
+                            group.who() + " cannot log in to store " + store + ": " + group.loginFailure(),
+                            "give the role the same password there, let the routers in, and end sessions that have an earlier password"));
         }
         List<Integer> links = DatabaseName.parse(group.database())
                 .links(dataset.slicing(), dataset.store().name());

@@ -1,11 +1,11 @@
 package dev.switchback.router.sql;
 
-import io.netty.buffer.ByteBuf;
-import dev.switchback.pgwire.Backend;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Part;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +35,9 @@ final class Answer {
         return answer;
     }
 
-    boolean isPassedOn() { return reader != null; }
+    boolean isPassedOn() {
+        return reader != null;
+    }
 
     static Answer describing(Shape shape) {
         Answer answer = new Answer();
@@ -56,12 +58,19 @@ final class Answer {
     }
 
     void addRow(List<byte @Nullable []> row) {
-        if (reader == null) { rows.add(row); } else { reader.addRow(row); }
+        if (reader == null) {
+            rows.add(row);
+        } else {
+            reader.addRow(row);
+        }
     }
 
     void describe(Part description) {
         if (shape != null) {
-            shape.take(description); } else if (reader != null && description.type() == Backend.ROW_DESCRIPTION) { reader.describe(description.body()); }
+            shape.take(description);
+        } else if (reader != null && description.type() == Backend.ROW_DESCRIPTION) {
+            reader.describe(description.body());
+        }
     }
 
     void complete(String commandTag) {

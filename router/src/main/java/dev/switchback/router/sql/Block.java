@@ -41,7 +41,7 @@ record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
         return modes.stream().anyMatch(mode -> matterOf(mode).equals(matter));
     }
 
-String beginSql() {
+    String beginSql() {
         return modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes);
     }
 }

@@ -30,7 +30,7 @@ final class Carried {
     private final SessionClues clues;
     private final Prepared prepared;
     private final UnlistedTypes types;
-private final HeldCursors cursors;
+    private final HeldCursors cursors;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
     private int heldBytes;
@@ -47,7 +47,7 @@ private final HeldCursors cursors;
     Carried(SessionClues clues, Prepared prepared, UnlistedTypes types) {
         this.types = types;
         this.clues = clues;
-this.cursors = new HeldCursors(clues);
+        this.cursors = new HeldCursors(clues);
         this.prepared = prepared;
     }
 
@@ -62,13 +62,21 @@ this.cursors = new HeldCursors(clues);
     }
 
     /** The same, for a server that can no longer be asked. */
-    @Nullable String anchorUnasked() { if (anchor == null && cursors.needTheirServer()) { return HeldCursors.ANCHOR; }
+    @Nullable
+    String anchorUnasked() {
+        if (anchor == null && cursors.needTheirServer()) {
+            return HeldCursors.ANCHOR;
+        }
         return anchor == null && (changesRead < changes || hasUnknownStatement) ? UNREAD : anchor;
     }
 
-    long heldBytes() { return heldBytes + clues.heldBytes() + cursors.heldBytes(); }
+    long heldBytes() {
+        return heldBytes + clues.heldBytes() + cursors.heldBytes();
+    }
 
-HeldCursors cursors() { return cursors; }
+    HeldCursors cursors() {
+        return cursors;
+    }
 
     boolean isChangedBy(Statement statement) {
         return prepared.changesSession(statement) || hasUnknownStatement;
@@ -159,7 +167,9 @@ HeldCursors cursors() { return cursors; }
     private List<SqlPrepare> keep(List<List<@Nullable String>> rows, Upstream server) {
         boolean standardStrings = !"off".equals(server.parameters().get("standard_conforming_strings"));
         List<SqlPrepare> listed = new ArrayList<>();
-        List<HeldCursor> held = new ArrayList<>(0); settings.clear(); heldBytes = 0;
+        List<HeldCursor> held = new ArrayList<>(0);
+        settings.clear();
+        heldBytes = 0;
         String found = clues.isUntraceable() ? "a setting whose name its SQL does not show" : null;
         for (List<@Nullable String> row : rows) {
             String name = String.valueOf(row.get(1));
@@ -176,11 +186,11 @@ HeldCursors cursors() { return cursors; }
                     found = own.isPresent() ? found : "a prepared statement whose text the port cannot read";
                 }
                 case "cursor" -> held.add(new HeldCursor(name, value));
-default -> found = name;
+                default -> found = name;
             }
         }
         anchor = found;
-cursors.list(held);
+        cursors.list(held);
         return listed;
     }
 
@@ -221,7 +231,7 @@ cursors.list(held);
         });
     }
 
-/** Tells the name of one that was refused, among them or among those that were sent before. */
+    /** Tells the name of one that was refused, among them or among those that were sent before. */
     private void makeSettings(Upstream server, Map<String, Answer> made, Consumer<Optional<String>> then) {
         settings.forEach((name, value) -> made.put(name, server.run(MAKE_SETTING, name, value)));
         server.whenQuiet(() -> then.accept(made.entrySet().stream()

@@ -1,10 +1,9 @@
 package dev.switchback.router.sql;
 
-import java.util.function.Predicate;
-import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.MessageReader;
 import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,19 +13,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A client's messages in their order, with simple queries cut into pieces. It keeps those that may have to be sent again. */
 final class ClientMessages implements MessageReader.Policy {
-/** A query is held beside the piece that is cut from it. */
-private static final int COPIES = 2;
+    /** A query is held beside the piece that is cut from it. */
+    private static final int COPIES = 2;
+
     private static final int REPLAY_BYTES = 256 << 10;
     private static final int BYTES_PER_MESSAGE = 48;
     private static final String TYPES = "BCDEFHPQSXcdf";
 
     private final SessionMemory memory;
-private final SessionMemory.Intake intake;
-private final Predicate<String> isCall;
+    private final SessionMemory.Intake intake;
+    private final Predicate<String> isCall;
     private final Function<CharSequence, StatementCutter> cutters;
     private final MessageReader reader = new MessageReader(this);
     private final ArrayDeque<Message> returned = new ArrayDeque<>(2);
@@ -34,16 +35,17 @@ private final Predicate<String> isCall;
     private @Nullable List<Message> replay;
     private long replayBytes;
 
-/** Those of a Bind that was gathered so that it could be kept. */
-private long argumentBytes;
+    /** Those of a Bind that was gathered so that it could be kept. */
+    private long argumentBytes;
+
     private @Nullable Query query;
     private boolean midMessage;
 
     /** @param isCall whether the prepared statement of that name calls a procedure */
-ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters, Predicate<String> isCall) {
-this.isCall = isCall;
-// The session asks for its next message after any event.
-this.intake = memory.new Intake(COPIES, () -> {});
+    ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters, Predicate<String> isCall) {
+        this.isCall = isCall;
+        // The session asks for its next message after any event.
+        this.intake = memory.new Intake(COPIES, () -> {});
         this.memory = memory;
         this.cutters = cutters;
     }
@@ -60,7 +62,8 @@ this.intake = memory.new Intake(COPIES, () -> {});
 
     /** SQL has to be read whole. */
     @Override
-    public boolean streams(char type, int bytes) { if (type == Frontend.QUERY || type == Frontend.PARSE || (type == Frontend.BIND && bindsACall(bytes))) {
+    public boolean streams(char type, int bytes) {
+        if (type == Frontend.QUERY || type == Frontend.PARSE || (type == Frontend.BIND && bindsACall(bytes))) {
             return false;
         }
         if (type == Frontend.BIND || type == Frontend.COPY_DATA || type == Frontend.FUNCTION_CALL) {
@@ -126,7 +129,7 @@ this.intake = memory.new Intake(COPIES, () -> {});
         midMessage = !message.isWhole();
         if (replay != null && fitsReplay(message)) {
             replay.add(message);
-argumentBytes = bringsArguments(message) ? weight(message) : argumentBytes;
+            argumentBytes = bringsArguments(message) ? weight(message) : argumentBytes;
             replayBytes += weight(message);
         } else {
             endReplay();
@@ -175,14 +178,17 @@ argumentBytes = bringsArguments(message) ? weight(message) : argumentBytes;
     /** The first always does, if it is whole, since it is held anyway. */
     boolean fitsReplay(Message message) {
         return message.isWhole()
-                && (replayBytes == 0 || replayBytes - argumentBytes + weight(message) <= REPLAY_BYTES || bringsArguments(message) || isSync(message));
+                && (replayBytes == 0
+                        || replayBytes - argumentBytes + weight(message) <= REPLAY_BYTES
+                        || bringsArguments(message)
+                        || isSync(message));
     }
 
     private boolean bringsArguments(Message message) {
         return argumentBytes == 0 && message.type() == Frontend.BIND && weight(message) > REPLAY_BYTES / 2;
     }
 
-private static boolean isSync(Message message) {
+    private static boolean isSync(Message message) {
         return message.type() == Frontend.SYNC;
     }
 
@@ -213,7 +219,7 @@ private static boolean isSync(Message message) {
         private final StatementCutter cutter;
         private StatementCutter.@Nullable Piece upcoming;
         private int start;
-private boolean isCut;
+        private boolean isCut;
 
         Query(Message whole) {
             this.whole = whole;
@@ -234,8 +240,8 @@ private boolean isCut;
             byte[] bytes = whole.bytes();
             if (start > 0 || upcoming != null) {
                 isCut = true;
-bytes = new byte[Wire.HEADER_BYTES + piece.end() - start + 1];
-Frontend.query(Unpooled.wrappedBuffer(bytes).clear(), sql.subSequence(start, piece.end(), false));
+                bytes = new byte[Wire.HEADER_BYTES + piece.end() - start + 1];
+                Frontend.query(Unpooled.wrappedBuffer(bytes).clear(), sql.subSequence(start, piece.end(), false));
             }
             start = piece.end();
             return new Message(Frontend.QUERY, bytes, true, piece.statement());

@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import io.netty.buffer.Unpooled;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.Diagnostic;
@@ -9,6 +8,7 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -56,7 +56,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private boolean readsLater;
     private boolean following;
     private boolean stopping;
-private boolean awaitsLastReply;
+    private boolean awaitsLastReply;
     private boolean closed;
 
     /** @throws SqlRefusal if the client's database name leads nowhere */
@@ -72,7 +72,7 @@ private boolean awaitsLastReply;
         this.clues = new SessionClues(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
         this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
-this.carried = new Carried(clues, prepared, types.unlisted());
+        this.carried = new Carried(clues, prepared, types.unlisted());
         StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
         SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
@@ -120,16 +120,19 @@ this.carried = new Carried(clues, prepared, types.unlisted());
     }
 
     /** Any thread may ask. */
-String password() { return credentials.password(); }
+    String password() {
+        return credentials.password();
+    }
 
-private void advance() {
+    private void advance() {
         if (!closed) {
             conversation.advance();
         }
         Transaction transaction = conversation.transactions().current();
         if (!client.isActive() && (transaction == null || !transaction.isHeld)) {
             close(null);
-        } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) { closeOnceAllIsSent();
+        } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) {
+            closeOnceAllIsSent();
         } else if (!closed && isIdle() && !seat.isSearching()) {
             keepStateKnown();
         }
@@ -142,8 +145,11 @@ private void advance() {
             server.setReading(!client.isActive() || (client.isWritable() && !replies.isFull()));
         }
         client.config().setAutoRead(!inbox.isFull());
-        if (conversation.isBetweenRequests() && !inbox.isGathering()) { memory.endReservation(); }
-memory.resize(ownBytes + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
+        if (conversation.isBetweenRequests() && !inbox.isGathering()) {
+            memory.endReservation();
+        }
+        memory.resize(ownBytes
+                + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
                 + inbox.heldBytes(server == null ? 0 : server.unsentBytes())
                 + replies.heldBytes()
                 + prepared.heldBytes()
@@ -157,11 +163,12 @@ memory.resize(ownBytes + (seat.hasSpare() ? 2L : 1L) * SERVER_BYTES
             close(PortErrors.STOPPING);
         } else if (!awaitsLastReply) {
             awaitsLastReply = true;
-            var _ = client.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> loop.soon(() -> awaitsLastReply = false));
+            var _ = client.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(_ -> loop.soon(() -> awaitsLastReply = false));
         }
     }
 
-private void keepStateKnown() {
+    private void keepStateKnown() {
         Upstream server = seat.server();
         String anchor = carried.anchorUnasked();
         if (server == null && anchor != null) {
@@ -308,7 +315,7 @@ private void keepStateKnown() {
         seat.close();
         replies.close(told, open != null);
         memory.endReservation();
-memory.resize(0);
+        memory.resize(0);
         sessions.forget(cancelKey);
     }
 

@@ -25,7 +25,7 @@ final class ClueScan {
     private static final Pattern SET_IN_WORDS = Pattern.compile(
             "(?:session )*(?:time zone|role|authorization|characteristics|transaction|schema|names|xml option)(?:$| (?!\\.))");
     private static final Pattern BY_NUMBER = Pattern.compile("(?:absolute|first) ");
-private static final Pattern PROSE = Pattern.compile("(?!session )\\w+ [\\w']");
+    private static final Pattern PROSE = Pattern.compile("(?!session )\\w+ [\\w']");
     private static final Pattern PLAIN_ARGUMENT =
             Pattern.compile("(?:\\( )*e?(?:'([^']*)'|\\$(\\d{1,5}))(?: \\)| : : \\w+)*");
     private static final Pattern COMMAND = Pattern.compile(
@@ -257,7 +257,10 @@ private static final Pattern PROSE = Pattern.compile("(?!session )\\w+ [\\w']");
                                 && BRACKETED_QUERY.matcher(wordsAfter(token)).lookingAt()));
         if (token.is("set")) {
             seeSet(wordsAfter(token));
-        } else if ((token.is("fetch") || token.is("move")) && BY_NUMBER.matcher(wordsAfter(token)).lookingAt()) { clues.noteFetchByNumber(); } else if (token.is("show") || token.is("reset")) {
+        } else if ((token.is("fetch") || token.is("move"))
+                && BY_NUMBER.matcher(wordsAfter(token)).lookingAt()) {
+            clues.noteFetchByNumber();
+        } else if (token.is("show") || token.is("reset")) {
             Matcher name = NAME.matcher(wordsAfter(token));
             if (name.matches()) {
                 clues.noteMention(unquoted(name.group()));

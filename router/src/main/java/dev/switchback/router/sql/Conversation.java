@@ -257,7 +257,10 @@ final class Conversation implements Transactions.Host {
             standIn.answer(message, statement);
         } else if (server == null || entry == null) {
             inbox.giveBack(message);
-            findStore(); } else if (transactions.awaitsDefaultModes(server, entry)) { inbox.giveBack(message); } else {
+            findStore();
+        } else if (transactions.awaitsDefaultModes(server, entry)) {
+            inbox.giveBack(message);
+        } else {
             boolean isAlone = message.type() == Frontend.QUERY && !inbox.hasMorePieces();
             Transaction transaction = transactions.openFor(statement.kind(), isAlone, server, entry);
             if (waitsAtGate(message) || waitsForStatement(message, statement, transaction)) {
@@ -337,7 +340,7 @@ final class Conversation implements Transactions.Host {
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();
         transaction.changesSession |= carried.isChangedBy(statement);
-server.readsCommitted &= !transaction.changesSession;
+        server.readsCommitted &= !transaction.changesSession;
         if (kind.mayTouchRows()) {
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);
         }

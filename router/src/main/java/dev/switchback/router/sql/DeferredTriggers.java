@@ -46,17 +46,21 @@ final class DeferredTriggers {
     void fire() {
         inTurns = failure != null;
         failure = null;
-        List<String> statements = new ArrayList<>(inTurns ? List.of("ROLLBACK TO " + SAVEPOINT, IN_TURNS) : List.of(SAVEPOINT));
+        List<String> statements =
+                new ArrayList<>(inTurns ? List.of("ROLLBACK TO " + SAVEPOINT, IN_TURNS) : List.of(SAVEPOINT));
         statements.addAll(List.of("SET CONSTRAINTS ALL IMMEDIATE", "RELEASE " + SAVEPOINT));
         statements.forEach(sql -> server.run(sql).onNotice(this::notice).onFailure(error -> failure = error));
     }
 
-    @Nullable Diagnostic failure() {
+    @Nullable
+    Diagnostic failure() {
         return failure;
     }
 
     boolean wasTooEarly() {
-        return !inTurns && failure != null && !NO_RULES.matcher(failure.code()).matches()
+        return !inTurns
+                && failure != null
+                && !NO_RULES.matcher(failure.code()).matches()
                 && INSIDE_A_WRITE.matcher(failure.context()).find();
     }
 }

@@ -29,7 +29,7 @@ final class HeldCursor implements Answer.Reader {
     private record Column(String name, int type, int modifier, ByteBuf values) {}
 
     private final String listedName;
-private final String name;
+    private final String name;
     private final String options;
     private final List<Column> columns = new ArrayList<>();
     private List<String> typeNames = List.of();
@@ -40,7 +40,7 @@ private final String name;
     /** @param options as DECLARE takes them */
     HeldCursor(String name, String options) {
         this.listedName = name;
-this.name = quoted(name);
+        this.name = quoted(name);
         this.options = options;
     }
 
@@ -49,9 +49,11 @@ this.name = quoted(name);
         return options.endsWith("NO SCROLL");
     }
 
-    HeldCursor withoutRows() { return new HeldCursor(listedName, options); }
+    HeldCursor withoutRows() {
+        return new HeldCursor(listedName, options);
+    }
 
-long heldBytes() {
+    long heldBytes() {
         return COPIES * Math.min(bytes, MOST_BYTES);
     }
 
@@ -88,7 +90,8 @@ long heldBytes() {
 
     private void askTypes(Upstream server, Consumer<Boolean> then) {
         List<Answer> answers = columns.stream()
-                .map(column -> server.run(TYPE_TEXT, Integer.toUnsignedString(column.type()), String.valueOf(column.modifier())))
+                .map(column -> server.run(
+                        TYPE_TEXT, Integer.toUnsignedString(column.type()), String.valueOf(column.modifier())))
                 .toList();
         server.whenQuiet(() -> {
             typeNames = answers.stream().map(Answer::text).toList();
@@ -104,7 +107,12 @@ long heldBytes() {
             int modifier = description.skipBytes(Short.BYTES).readInt();
             description.skipBytes(Short.BYTES);
             // One dimension, with nulls, of a length that is set later, counted from 1.
-            ByteBuf array = Unpooled.buffer().writeInt(1).writeInt(1).writeInt(TEXT_OID).writeInt(0).writeInt(1);
+            ByteBuf array = Unpooled.buffer()
+                    .writeInt(1)
+                    .writeInt(1)
+                    .writeInt(TEXT_OID)
+                    .writeInt(0)
+                    .writeInt(1);
             columns.add(new Column(column, type, modifier, array));
         }
     }
@@ -119,7 +127,9 @@ long heldBytes() {
                 return;
             }
             ByteBuf array = columns.get(at).values();
-            var _ = value == null ? array.writeInt(-1) : array.writeInt(value.length).writeBytes(value);
+            var _ = value == null
+                    ? array.writeInt(-1)
+                    : array.writeInt(value.length).writeBytes(value);
         }
     }
 
@@ -130,7 +140,8 @@ long heldBytes() {
         for (Column column : columns) {
             String type = typeNames.get(arrays.size());
             arrays.add(ByteBufUtil.getBytes(column.values().setInt(ARRAY_LENGTH_AT, rows)));
-            shown.add("pg_catalog.unnest($" + arrays.size() + "::pg_catalog.text[])::" + type + " AS " + quoted(column.name()));
+            shown.add("pg_catalog.unnest($" + arrays.size() + "::pg_catalog.text[])::" + type + " AS "
+                    + quoted(column.name()));
         }
         String query = columns.isEmpty() ? "FROM pg_catalog.generate_series(1, " + rows + ")" : shown.toString();
         next.run("BEGIN");

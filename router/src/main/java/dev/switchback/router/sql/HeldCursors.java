@@ -54,7 +54,8 @@ final class HeldCursors {
             then.accept(false);
             return;
         }
-        List<Answer> declared = listed.stream().map(cursor -> cursor.declareAt(next)).toList();
+        List<Answer> declared =
+                listed.stream().map(cursor -> cursor.declareAt(next)).toList();
         next.whenQuiet(() -> then.accept(declared.stream().allMatch(Answer::succeeded)));
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * records, and commits only once that has. If the holder lets go of it unfinished, the agent's resolver finishes it.
  */
 final class Holder {
-    
+
     private static final String CURRENT_USER = "SELECT current_user::pg_catalog.text";
     private static final String ROLE = "SELECT pg_catalog.current_setting('role')";
     private static final String SET_ROLE = "SELECT pg_catalog.set_config('role', $1, false)";
@@ -30,9 +30,9 @@ final class Holder {
     private static final Duration KEEP_ALIVE_AFTER = Duration.ofSeconds(2);
 
     /** The resolver takes a prepared transaction over once its holder has been silent for a second. */
-private static final Duration KEEP_PREPARED_AFTER = Duration.ofMillis(250);
+    private static final Duration KEEP_PREPARED_AFTER = Duration.ofMillis(250);
 
-private final Loop loop;
+    private final Loop loop;
     private final Transaction transaction;
     private final Upstream server;
     private final TransactionEnd ending;
@@ -51,14 +51,18 @@ private final Loop loop;
 
     void commit() {
         transaction.isHeld = true;
-        seal(new DeferredTriggers(server, ending::notice)); }
+        seal(new DeferredTriggers(server, ending::notice));
+    }
 
-private void seal(DeferredTriggers deferred) { deferred.fire();
+    private void seal(DeferredTriggers deferred) {
+        deferred.fire();
         Answer seal = server.run(transaction.entry.sealSql(), transaction.entry.sealPass());
         ending.afterStatements(() -> {
             Diagnostic violation = deferred.failure();
             Diagnostic refusal = seal.failure();
-            if (deferred.wasTooEarly()) { seal(deferred); } else if (violation != null) {
+            if (deferred.wasTooEarly()) {
+                seal(deferred);
+            } else if (violation != null) {
                 ending.refuse(violation);
             } else if (refusal != null) {
                 // Its context could show the pass.
@@ -118,16 +122,19 @@ private void seal(DeferredTriggers deferred) { deferred.fire();
     private void land(Entry.Sealed sealed) {
         transaction.stage = Stage.LANDING;
         CompletableFuture<Optional<SqlRefusal>> landing = sealed.land();
-        keepAliveDuring(landing, sealed.prepareAs() == null ? KEEP_ALIVE_AFTER : KEEP_PREPARED_AFTER); loop.await(
+        keepAliveDuring(landing, sealed.prepareAs() == null ? KEEP_ALIVE_AFTER : KEEP_PREPARED_AFTER);
+        loop.await(
                 landing,
                 verdict -> finish(sealed, verdict, false),
                 _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict, true), this::letGo));
     }
 
-    private void keepAliveDuring(CompletableFuture<?> landing, Duration interval) { Future<?> next = loop.after(interval, () -> {
+    private void keepAliveDuring(CompletableFuture<?> landing, Duration interval) {
+        Future<?> next = loop.after(interval, () -> {
             if (!landing.isDone() && !transaction.isGivenUp() && server.isConnected()) {
                 server.keepAlive();
-                keepAliveDuring(landing, interval); }
+                keepAliveDuring(landing, interval);
+            }
         });
         var _ = landing.whenComplete((_, _) -> next.cancel(false));
     }

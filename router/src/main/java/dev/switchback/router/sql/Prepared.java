@@ -93,7 +93,7 @@ final class Prepared {
         return first.next() && first.is("call");
     }
 
-private Statement bound(String portal) {
+    private Statement bound(String portal) {
         return portals.getOrDefault(portal, Statement.READ);
     }
 

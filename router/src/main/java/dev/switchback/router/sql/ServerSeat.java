@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.function.BiConsumer;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.SqlState;
@@ -9,6 +8,7 @@ import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private @Nullable Dismissal dismissal;
     private @Nullable Future<?> lastRead;
     private boolean hasReadLast;
-private boolean hasTakenCursors;
+    private boolean hasTakenCursors;
     private boolean isRestoring;
     private boolean doubted;
     private volatile @Nullable String backend;
@@ -92,7 +92,8 @@ private boolean hasTakenCursors;
     boolean isAstray() {
         try {
             takeNewAddress();
-            return present != null && !database.destination().server().equals(present.store().server());
+            return present != null
+                    && !database.destination().server().equals(present.store().server());
         } catch (SqlRefusal leadsNowhere) {
             return false;
         }
@@ -107,7 +108,8 @@ private boolean hasTakenCursors;
         try {
             Destination now = database.destination();
             Destination.Server before = was.store().server();
-            if (!now.server().equals(before) && now.server().database().equals(before.database())
+            if (!now.server().equals(before)
+                    && now.server().database().equals(before.database())
                     && now.server().hosts().contains(was.server().host())) {
                 present = new Found(now, was.server(), was.entry(), was.startedAt(), was.process());
                 entry = null;
@@ -117,13 +119,13 @@ private boolean hasTakenCursors;
         }
     }
 
-boolean isAbandoned() {
+    boolean isAbandoned() {
         return present != null && database.hasAbandoned(present.store()) && isAstray();
     }
 
     void find(boolean onlyLogsIn, Runnable then, Consumer<Diagnostic> otherwise) {
         takeNewAddress();
-waiter = new Waiter(then, otherwise);
+        waiter = new Waiter(then, otherwise);
         entry = null;
         hasReadLast = hasTakenCursors = false;
         search(onlyLogsIn);
@@ -152,7 +154,7 @@ waiter = new Waiter(then, otherwise);
 
     void routesChanged() {
         takeNewAddress();
-runCheck.routesChanged(present);
+        runCheck.routesChanged(present);
         Spare.Held held = spare.held();
         if (held != null && database.hasAbandoned(held.store())) {
             spare.drop();
@@ -217,7 +219,8 @@ runCheck.routesChanged(present);
             readLast(present.server(), carried.cursors()::takeFrom);
             return;
         }
-        if (present != null) { leave(present, next.entry());
+        if (present != null) {
+            leave(present, next.entry());
         }
         if (dismissal != null && (!dismissal.runHasEnded().getNow(false) || isSameRun(dismissal.from(), next))) {
             host.close(dismissal.lastWords());
@@ -274,9 +277,13 @@ runCheck.routesChanged(present);
         }
     }
 
-    @Override public void lockedOut(Diagnostic why) { host.close(why); }
+    @Override
+    public void lockedOut(Diagnostic why) {
+        host.close(why);
+    }
 
-@Override public void replied(Part reply) {
+    @Override
+    public void replied(Part reply) {
         host.replied(reply);
     }
 

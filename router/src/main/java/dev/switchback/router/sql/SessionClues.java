@@ -29,8 +29,8 @@ final class SessionClues {
     private boolean untraceable;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
-private boolean fetchesByNumber;
-private boolean hasRenumberedRows;
+    private boolean fetchesByNumber;
+    private boolean hasRenumberedRows;
 
     SessionClues(Map<String, String> login) {
         login.keySet().forEach(this::noteMention);
@@ -111,7 +111,7 @@ private boolean hasRenumberedRows;
         hasRenumberedRows = false;
     }
 
-void noteDynamicSql() {
+    void noteDynamicSql() {
         hasDynamicSql = true;
     }
 

@@ -1,8 +1,8 @@
 package dev.switchback.router.sql;
 
-import java.time.Duration;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.WireException;
+import java.time.Duration;
 
 /** One session's part of the {@link Room}. It is counted in steps, so that small requests never touch the shared counter. */
 final class SessionMemory {

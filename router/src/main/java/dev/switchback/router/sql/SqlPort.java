@@ -133,7 +133,7 @@ public final class SqlPort {
                                 facts.role().equals(role) && facts.database().equals(database))
                         .isPresent())
                 .toList();
-        
+
         return tryEachPassword(alike, other).thenCompose(refusal -> {
             if (refusal.isPresent()) {
                 return CompletableFuture.completedFuture(refusal);
@@ -150,13 +150,15 @@ public final class SqlPort {
     private static CompletableFuture<Optional<String>> tryEachPassword(List<ClientSession> alike, Destination other) {
         return alike.stream()
                 .collect(Collectors.toMap(ClientSession::password, session -> session, (first, _) -> first))
-                .values().stream()
+                .values()
+                .stream()
                 .map(session -> session.expect(other, true))
-                .reduce(CompletableFuture.completedFuture(Optional.empty()),
+                .reduce(
+                        CompletableFuture.completedFuture(Optional.empty()),
                         (all, next) -> all.thenCombine(next, (refusal, later) -> refusal.or(() -> later)));
     }
 
-/** Takes no more connections, and ends each session as soon as it has no transaction. */
+    /** Takes no more connections, and ends each session as soon as it has no transaction. */
     public void stop() {
         listener.close().awaitUninterruptibly();
         sessions.stop();

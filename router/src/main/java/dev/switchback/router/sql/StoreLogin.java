@@ -43,9 +43,11 @@ final class StoreLogin {
     }
 
     /** As after a change of its password, or of its right to connect. */
-static boolean refusesTheRole(Diagnostic failure) { return failure.code().startsWith("28") || failure.is("42501"); }
+    static boolean refusesTheRole(Diagnostic failure) {
+        return failure.code().startsWith("28") || failure.is("42501");
+    }
 
-Endpoints endpoints() {
+    Endpoints endpoints() {
         return endpoints;
     }
 

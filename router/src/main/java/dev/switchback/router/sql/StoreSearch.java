@@ -44,8 +44,8 @@ final class StoreSearch {
 
         void notFound(Diagnostic why);
 
-/** The session can never log in again, and must end so that its pool replaces it. */
-void lockedOut(Diagnostic why);
+        /** The session can never log in again, and must end so that its pool replaces it. */
+        void lockedOut(Diagnostic why);
     }
 
     private final Loop loop;
@@ -156,15 +156,23 @@ void lockedOut(Diagnostic why);
     /** A store that is only being tried may well not know the role, so only the first one's word ends a login. */
     private void refused(Destination store, Diagnostic why) {
         if (onlyLogsIn && first != null && first.server().equals(store.server()) && !StoreLogin.mayPass(why)) {
-            fail(why); } else if (!onlyLogsIn && !over && isLastTried(store) && StoreLogin.refusesTheRole(why)) {
+            fail(why);
+        } else if (!onlyLogsIn && !over && isLastTried(store) && StoreLogin.refusesTheRole(why)) {
             stop();
-            host.lockedOut(PortErrors.of(SqlState.ADMIN_SHUTDOWN,
-                    "the session had to log in to " + store.name() + " and could not, so connect again: " + why.message()));
-        } else { closed(store, why); } }
+            host.lockedOut(PortErrors.of(
+                    SqlState.ADMIN_SHUTDOWN,
+                    "the session had to log in to " + store.name() + " and could not, so connect again: "
+                            + why.message()));
+        } else {
+            closed(store, why);
+        }
+    }
 
-    private boolean isLastTried(Destination store) { return last != null && last.server().equals(store.server()); }
+    private boolean isLastTried(Destination store) {
+        return last != null && last.server().equals(store.server());
+    }
 
-private void enter(Destination store, Upstream server) {
+    private void enter(Destination store, Upstream server) {
         Answer started = server.run(STARTED_AT);
         Answer process = server.run(PROCESS);
         Answer entered = server.run(Wire.encoded(store.enterSql()));

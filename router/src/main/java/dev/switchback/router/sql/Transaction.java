@@ -1,10 +1,10 @@
 package dev.switchback.router.sql;
 
-import java.util.regex.Pattern;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that is open on a server, or whose client has yet to hear how it ended. */
@@ -15,8 +15,8 @@ final class Transaction {
     private static final String WROTE = "SB001";
     private static final int MOST_NOTES = 1000;
 
-/** A settlement covers all earlier commits, so of notes that differ only in this, one will do. */
-private static final Pattern TRANSACTION_ID = Pattern.compile("\"transaction\" ?: ?\\d+");
+    /** A settlement covers all earlier commits, so of notes that differ only in this, one will do. */
+    private static final Pattern TRANSACTION_ID = Pattern.compile("\"transaction\" ?: ?\\d+");
 
     enum Stage {
         /** In no block, so the server commits by itself. */
@@ -117,16 +117,22 @@ private static final Pattern TRANSACTION_ID = Pattern.compile("\"transaction\" ?
     /** Says whether the notice is the port's, and not for the client. */
     boolean take(Diagnostic notice) {
         standbysMayLackIt |= notice.routine().equals("SyncRepWaitForLSN");
-        if (notice.is(WROTE) && notes.stream().map(Transaction::subjectOf).noneMatch(subjectOf(notice.message())::equals)) {
+        if (notice.is(WROTE)
+                && notes.stream().map(Transaction::subjectOf).noneMatch(subjectOf(notice.message())::equals)) {
             if (notes.size() == MOST_NOTES || notice.message().length() > MOST_NOTES) {
                 throw PortErrors.ending(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction raised " + WROTE + " too often");
             }
             notes.add(notice.message());
         }
-        return isOurs(notice); }
+        return isOurs(notice);
+    }
 
-static boolean isOurs(Diagnostic notice) { return notice.code().startsWith(OWN_CLASS); }
+    static boolean isOurs(Diagnostic notice) {
+        return notice.code().startsWith(OWN_CLASS);
+    }
 
-private static String subjectOf(String note) { return TRANSACTION_ID.matcher(note).replaceFirst(""); }
+    private static String subjectOf(String note) {
+        return TRANSACTION_ID.matcher(note).replaceFirst("");
+    }
 }

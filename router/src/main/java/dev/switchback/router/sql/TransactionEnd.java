@@ -234,15 +234,19 @@ final class TransactionEnd {
 
     /** For the port's statements that fire the client's deferred triggers. */
     Answer withNotices(Answer answer) {
-        return answer.onNotice(this::notice); }
+        return answer.onNotice(this::notice);
+    }
 
-void notice(Diagnostic notice) { if (transaction.take(notice)) {
-                return;
-            }
-            if (completesQuery) {
-                replies.noticeBeforeCompletion(notice);
-            } else {
-                replies.notice(notice); } }
+    void notice(Diagnostic notice) {
+        if (transaction.take(notice)) {
+            return;
+        }
+        if (completesQuery) {
+            replies.noticeBeforeCompletion(notice);
+        } else {
+            replies.notice(notice);
+        }
+    }
 
     /** Rolls back instead of committing. The server is quiet. */
     void refuse(Diagnostic why) {

@@ -53,7 +53,7 @@ final class Transactions {
     private int tries;
     private long firstTryNanos;
     private boolean hasLostServer;
-private boolean hasAskedModes;
+    private boolean hasAskedModes;
     private boolean hasOutwaitedOrphans;
 
     Transactions(Loop loop, SessionParts parts, Host host) {
@@ -151,7 +151,9 @@ private boolean hasAskedModes;
         }
         boolean isReadOnly = block.modes().contains("read only")
                 || (!block.states("read") && "on".equals(server.parameters().get("default_transaction_read_only")));
-        if (!isReadOnly || (block.states("isolation") ? block.states("read") : server.readsCommitted) || hasAskedModes) {
+        if (!isReadOnly
+                || (block.states("isolation") ? block.states("read") : server.readsCommitted)
+                || hasAskedModes) {
             return false;
         }
         hasAskedModes = true;
@@ -169,7 +171,7 @@ private boolean hasAskedModes;
         return true;
     }
 
-/** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */
+    /** Says whether it is a SET TRANSACTION that can still go with its block's BEGIN, and so has been answered. */
     boolean takesModes(Statement statement) {
         if (statement.kind() != Kind.SETUP || statement.modes().isEmpty() || open != null || !block.isOpen()) {
             return false;

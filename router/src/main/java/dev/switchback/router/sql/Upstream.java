@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One server connection, which carries the client's messages and the port's own statements between them. */
 final class Upstream extends ChannelInboundHandlerAdapter implements MessageReader.Policy {
-/** The large message is a seal's parcel, which goes on as Base64, beside the request that holds that. */
-private static final int COPIES = 3;
+    /** The large message is a seal's parcel, which goes on as Base64, beside the request that holds that. */
+    private static final int COPIES = 3;
+
     private static final int MOST_DUES = 1024;
     private static final int BYTES_PER_DUE = 48;
 
@@ -70,14 +71,14 @@ private static final int COPIES = 3;
     private boolean hurried;
     private boolean serving;
     private boolean dropped;
-private boolean isReleased;
+    private boolean isReleased;
     private Loss ifClosed = Loss.SILENT;
 
     /** A read of this session's has reached a volatile function that its text did not show. */
     boolean hidesCalls;
 
-/** That was its default level when it was last asked, and no statement has been seen to change the session since. */
-boolean readsCommitted;
+    /** That was its default level when it was last asked, and no statement has been seen to change the session since. */
+    boolean readsCommitted;
 
     Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
@@ -91,9 +92,11 @@ boolean readsCommitted;
         channel.pipeline().addLast(this);
     }
 
-    Destination.Host host() { return new Destination.Host(endpoint.host(), endpoint.port()); }
+    Destination.Host host() {
+        return new Destination.Host(endpoint.host(), endpoint.port());
+    }
 
-/** As the server has reported them. It is another map after each change. */
+    /** As the server has reported them. It is another map after each change. */
     Map<String, String> parameters() {
         return parameters;
     }
@@ -126,9 +129,12 @@ boolean readsCommitted;
     }
 
     long heldBytes() {
-        return reader.heldBytes() + (long) dues.size() * BYTES_PER_DUE; }
+        return reader.heldBytes() + (long) dues.size() * BYTES_PER_DUE;
+    }
 
-long unsentBytes() { return Buffers.unsentBytes(channel, out); }
+    long unsentBytes() {
+        return Buffers.unsentBytes(channel, out);
+    }
 
     /** Sends a message of the client's, or the first part of one. */
     void forward(byte[] message, boolean isWhole, @Nullable Runnable ifRefused) {
@@ -184,15 +190,20 @@ long unsentBytes() { return Buffers.unsentBytes(channel, out); }
         for (String value : values) {
             bound.add(value.getBytes(ISO_8859_1));
         }
-        return run(sql, bound, new Answer()); }
+        return run(sql, bound, new Answer());
+    }
 
-Answer run(String sql, List<byte[]> bound, Answer answer) {
-// One that failed has left its statement behind.
-closeOwn();
+    Answer run(String sql, List<byte[]> bound, Answer answer) {
+        // One that failed has left its statement behind.
+        closeOwn();
         Frontend.parse(out(), OWN, sql);
         expect(Frontend.PARSE, answer, null, null);
-        Frontend.bind(out(), OWN, OWN, bound, answer.isPassedOn()); expect(Frontend.BIND, answer, null, null);
-if (answer.isPassedOn()) { Frontend.describe(out(), OWN); expect(Frontend.DESCRIBE, answer, null, null); }
+        Frontend.bind(out(), OWN, OWN, bound, answer.isPassedOn());
+        expect(Frontend.BIND, answer, null, null);
+        if (answer.isPassedOn()) {
+            Frontend.describe(out(), OWN);
+            expect(Frontend.DESCRIBE, answer, null, null);
+        }
         Frontend.execute(out(), OWN);
         expect(Frontend.EXECUTE, answer, null, null);
         closeOwn();
@@ -336,19 +347,30 @@ if (answer.isPassedOn()) { Frontend.describe(out(), OWN); expect(Frontend.DESCRI
         }
     }
 
-    @Override public boolean streams(char type, int bytes) {
+    @Override
+    public boolean streams(char type, int bytes) {
         boolean isData = type == Backend.DATA_ROW || type == Backend.COPY_DATA || type == Backend.FUNCTION_RESULT;
-        return isData && dues.isAtClients(); }
+        return isData && dues.isAtClients();
+    }
 
-@Override public boolean hasRoomFor(int bytes) { return intake.admits(bytes); }
+    @Override
+    public boolean hasRoomFor(int bytes) {
+        return intake.admits(bytes);
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         reads++;
         reader.add((ByteBuf) message);
-        loop.run(this::receiveAll); }
+        loop.run(this::receiveAll);
+    }
 
-private void receiveAll() { Part part; while (!dropped && !isReleased && (part = reader.next()) != null) { receive(part); } }
+    private void receiveAll() {
+        Part part;
+        while (!dropped && !isReleased && (part = reader.next()) != null) {
+            receive(part);
+        }
+    }
 
     private void receive(Part part) {
         Answer answer = dues.answer();
@@ -416,6 +438,6 @@ private void receiveAll() { Part part; while (!dropped && !isReleased && (part =
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         isReleased = true;
-reader.release();
+        reader.release();
     }
 }

@@ -1,7 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import static dev.switchback.router.sql.RawClient.SYNC;
 import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.message;
@@ -17,7 +15,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,11 +97,16 @@ class BoundsTest extends PortFixture {
     void severalQueriesAtTheLimitTakeTurns(String form) {
         router.capacityBytes = 48 << 20;
         int length = (16 << 20) - 100;
-        try (RawClient one = client(); RawClient two = client(); RawClient three = client(); RawClient four = client()) {
+        try (RawClient one = client();
+                RawClient two = client();
+                RawClient three = client();
+                RawClient four = client()) {
             List<RawClient> all = List.of(one, two, three, four);
             all.forEach(each -> each.send(query(form.formatted("SELECT length('" + "x".repeat(length) + "')"))));
 
-            assertThat(all).map(RawClient::read).allSatisfy(reply -> assertThat(reply).contains("D:" + length));
+            assertThat(all)
+                    .map(RawClient::read)
+                    .allSatisfy(reply -> assertThat(reply).contains("D:" + length));
         }
     }
 
@@ -110,13 +115,17 @@ class BoundsTest extends PortFixture {
         router.capacityBytes = ROOM_BYTES;
         router.parcelBytes = ROOM_BYTES / 5;
         store.turn("NEW");
-        try (RawClient first = client(); RawClient second = client()) {
+        try (RawClient first = client();
+                RawClient second = client()) {
             router.hold("land");
             first.send(query("INSERT INTO notes VALUES (1)"));
             CompletableFuture<Object> landing = router.awaitHeld("land");
             second.send(query("INSERT INTO notes VALUES (2)"));
-            await(() -> !store.ids().isEmpty() || store.texts(
-                    "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL").size() == 2);
+            await(() -> !store.ids().isEmpty()
+                    || store.texts(
+                                            "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL")
+                                    .size()
+                            == 2);
             assertSilent(second);
             long used = router.usedBytes.get();
             landing.complete(Optional.empty());
@@ -126,7 +135,8 @@ class BoundsTest extends PortFixture {
         }
     }
 
-@Test void aSessionThatHoardsStatementsEndsAlone() {
+    @Test
+    void aSessionThatHoardsStatementsEndsAlone() {
         router.capacityBytes = ROOM_BYTES;
         try (RawClient hoarder = client();
                 RawClient other = client()) {
@@ -220,11 +230,14 @@ class BoundsTest extends PortFixture {
     @Test
     void andSendsAllOfAReplyThatIsReadSlowly() throws Exception {
         router.capacityBytes = 256 << 20;
-        try (RawClient slow = client(); RawClient idle = client()) {
+        try (RawClient slow = client();
+                RawClient idle = client()) {
             slow.setReading(false);
-            slow.send(query("DO $$ BEGIN PERFORM pg_advisory_lock(5); RAISE '%', repeat('x', " + LARGE_BYTES + "); END $$"));
+            slow.send(query(
+                    "DO $$ BEGIN PERFORM pg_advisory_lock(5); RAISE '%', repeat('x', " + LARGE_BYTES + "); END $$"));
             await(() -> !store.texts("SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)"
-                    + " WHERE datname = current_database() AND locktype = 'advisory' AND state = 'idle'").isEmpty());
+                            + " WHERE datname = current_database() AND locktype = 'advisory' AND state = 'idle'")
+                    .isEmpty());
             port.stop();
             idle.read();
             slow.setReading(true);
@@ -233,7 +246,8 @@ class BoundsTest extends PortFixture {
         }
     }
 
-@Test void aTransactionThatOutlastsTheRoutersPatienceIsCut() throws Exception {
+    @Test
+    void aTransactionThatOutlastsTheRoutersPatienceIsCut() throws Exception {
         try (RawClient busy = client()) {
             busy.ask("BEGIN; INSERT INTO notes VALUES (1)");
             port.close(Duration.ZERO);

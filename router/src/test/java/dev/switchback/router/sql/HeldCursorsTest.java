@@ -3,7 +3,6 @@ package dev.switchback.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,8 +28,20 @@ class HeldCursorsTest extends PortFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NULL::int", "'a'::char(3)", "B'101'", "ARRAY['a\"b', NULL]", "0.1::float8 / 3", "'é'",
-            "'2020-02-03 04:05+01'::timestamptz", "'\\x00ff'::bytea", "true", "'10.0.0.1'::inet", "ROW(1, 'x')::notes"})
+    @ValueSource(
+            strings = {
+                "NULL::int",
+                "'a'::char(3)",
+                "B'101'",
+                "ARRAY['a\"b', NULL]",
+                "0.1::float8 / 3",
+                "'é'",
+                "'2020-02-03 04:05+01'::timestamptz",
+                "'\\x00ff'::bytea",
+                "true",
+                "'10.0.0.1'::inet",
+                "ROW(1, 'x')::notes"
+            })
     void andItsValues(String value) {
         assertAlike(
                 "SET DateStyle = German; DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT " + value + " AS v, n AS v"
@@ -39,7 +50,8 @@ class HeldCursorsTest extends PortFixture {
     }
 
     private void assertAlike(String declaring, String fetching) {
-        try (RawClient client = client(); RawClient direct = new RawClient(StandInStore.PORT, store.name)) {
+        try (RawClient client = client();
+                RawClient direct = new RawClient(StandInStore.PORT, store.name)) {
             for (String sql : List.of(declaring, fetching, fetching, fetching, "CLOSE ALL")) {
                 assertThat(client.ask(sql)).isEqualTo(direct.ask(sql));
                 handOff("NEW");
@@ -54,7 +66,8 @@ class HeldCursorsTest extends PortFixture {
             n                    | ABSOLUTE 5""")
     void whatWouldNotBeTheSameEndsTheSession(String value, String direction) {
         try (RawClient client = client()) {
-            client.ask("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT " + value + " FROM generate_series(1, 20) n; MOVE c");
+            client.ask("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT " + value
+                    + " FROM generate_series(1, 20) n; MOVE c");
             handOff("NEW");
 
             assertThat(client.ask("FETCH " + direction + " FROM c")).isEqualTo("E:57P01 closed");

@@ -20,12 +20,16 @@ class OrdinaryWorkTest extends PortFixture {
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");
-        List<Destination.Host> hosts = List.of(before.server().hosts().getFirst(), new Destination.Host("localhost", StandInStore.PORT));
+        List<Destination.Host> hosts =
+                List.of(before.server().hosts().getFirst(), new Destination.Host("localhost", StandInStore.PORT));
         try (RawClient client = client()) {
             client.ask("SELECT pg_advisory_lock(7); BEGIN; INSERT INTO notes VALUES (1)");
 
             router.detachTo(new Destination(
-                    store.name, new Destination.Server(hosts, store.name, "prefer", ""), before.enterSql(), before.typeNames()));
+                    store.name,
+                    new Destination.Server(hosts, store.name, "prefer", ""),
+                    before.enterSql(),
+                    before.typeNames()));
             assertSilent(client);
 
             assertThat(client.ask("COMMIT; SELECT pg_advisory_unlock(7)")).isEqualTo("C:COMMIT T D:t C:SELECT 1 Z:I");
@@ -41,11 +45,13 @@ class OrdinaryWorkTest extends PortFixture {
             earlier.createStatement().execute("SELECT");
             StandInStore.asSuperuser(store.name, "ALTER ROLE " + role + " PASSWORD 'second'");
             try (var _ = DriverManager.getConnection(url, role, "second")) {
-                assertThat(port.tryLogin(role, "notes", store.at("localhost")).join()).isPresent();
+                assertThat(port.tryLogin(role, "notes", store.at("localhost")).join())
+                        .isPresent();
             }
             handOff("NEW");
 
-            assertThatThrownBy(() -> earlier.createStatement().execute("SELECT")).hasFieldOrPropertyWithValue("SQLState", "57P01");
+            assertThatThrownBy(() -> earlier.createStatement().execute("SELECT"))
+                    .hasFieldOrPropertyWithValue("SQLState", "57P01");
         }
     }
 
@@ -63,7 +69,8 @@ class OrdinaryWorkTest extends PortFixture {
             client.ask("SET SESSION CHARACTERISTICS AS TRANSACTION " + ofSession);
 
             assertThat(client.ask("BEGIN " + ofBlock + "; SELECT count(*) FROM pg_locks"
-                    + " WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'")).contains("D:" + gatesHeld);
+                            + " WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'"))
+                    .contains("D:" + gatesHeld);
         }
     }
 
@@ -89,7 +96,9 @@ class OrdinaryWorkTest extends PortFixture {
                   COMMIT;
                 END $$""");
         try (RawClient client = client()) {
-            client.send(parse("", "CALL keep($1)").andThen(bindAndRun("", new byte[bytes])).andThen(SYNC));
+            client.send(parse("", "CALL keep($1)")
+                    .andThen(bindAndRun("", new byte[bytes]))
+                    .andThen(SYNC));
 
             assertThat(client.read()).isEqualTo("1 2 C:CALL Z:I");
         }

@@ -22,7 +22,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
-volatile int parcelBytes;
+    volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String outwaitOrphansSql = "SELECT";
 
@@ -223,7 +223,8 @@ volatile int parcelBytes;
 
         @Override
         public String sealSql() {
-            return "SELECT pg_current_xact_id_if_assigned()::text, repeat('x', " + parcelBytes + ") WHERE $1::text = 'se' || 'cret'";
+            return "SELECT pg_current_xact_id_if_assigned()::text, repeat('x', " + parcelBytes
+                    + ") WHERE $1::text = 'se' || 'cret'";
         }
 
         @Override

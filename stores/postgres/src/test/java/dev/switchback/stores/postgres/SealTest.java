@@ -206,7 +206,8 @@ class SealTest {
 
     @Test
     void aPreparedCommitAgesOnlyWhileItsHolderIsSilent() throws SQLException {
-        try (HeldSession session = begin("UPDATE accounts SET balance = 5; INSERT INTO letters VALUES ('paid')").seal()) {
+        try (HeldSession session = begin("UPDATE accounts SET balance = 5; INSERT INTO letters VALUES ('paid')")
+                .seal()) {
             session.run("SELECT pg_sleep(0.5)");
             long spokeAfter = System.nanoTime();
             session.run("SELECT");
@@ -218,7 +219,8 @@ class SealTest {
         }
     }
 
-@Test void aSessionsFirstTemporaryTableIsNoOtherTable() throws SQLException {
+    @Test
+    void aSessionsFirstTemporaryTableIsNoOtherTable() throws SQLException {
         // Only a session that inherits an earlier one's temporary schema locks it, and the server picks which does.
         for (boolean inherited = false; !inherited; ) {
             Connection connection = next.connectClerk();

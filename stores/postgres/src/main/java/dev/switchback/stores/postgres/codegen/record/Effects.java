@@ -20,7 +20,8 @@ public record Effects(Blueprint blueprint) {
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
                                         + Sql.textArray(table.key()) + ")"));
         return template.render("codegen/record/effects#functions") + "\n"
-                + template.render("codegen/record/deferred#functions") + "\n" + template.render("codegen/record/write_order#functions") + "\n"
+                + template.render("codegen/record/deferred#functions") + "\n"
+                + template.render("codegen/record/write_order#functions") + "\n"
                 + template.render("codegen/record/shared_commit#functions") + "\n"
                 + new References(blueprint).functions();
     }

@@ -128,7 +128,7 @@ public final class GroupCode implements RecordCode {
                 template.with("recordDefinition", form.definition())
                         .with("sameWhenNormalized", "false")
                         .render("codegen/record/records#functions"),
-template.render("codegen/record/deferred#functions"),
+                template.render("codegen/record/deferred#functions"),
                 Sql.lines(
                         blueprint.move() == null ? List.of() : blueprint.tables(),
                         table -> new SqlTemplate()
