@@ -283,4 +283,15 @@ class RecoveryTest {
 
         assertThat(scenario.run(Scenario.START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }
+
+    @Test
+    void oneBackupThatIsRestoredTwiceGivesNoEpochTwice() {
+        for (State backup : List.of(State.EMPTY, Scenario.adopted().run(Scenario.RELEASE).settle().state)) {
+            Scenario scenario = new Scenario();
+            Epoch first = restore(scenario, backup).reply(Scenario.ADOPT).epoch();
+            Epoch second = restore(scenario.pass(Duration.ofSeconds(1)), backup).reply(Scenario.ADOPT).epoch();
+
+            assertThat(second.value()).isGreaterThan(first.value() + LostEpochs.STRIDE);
+        }
+    }
 }

@@ -69,14 +69,16 @@ final class Documents {
 
     static long pack(IndexLayout layout, Version version) {
         long plain =
-                Math.addExact(Math.multiplyExact(version.epoch().value(), 1L << COUNTER_BITS), version.counter() + 1);
+                Math.addExact(Math.multiplyExact(version.epoch().placeInEra(), 1L << COUNTER_BITS), version.counter() + 1);
         return Math.addExact(layout.design().versionBase(), Math.multiplyExact(plain, 1L << SLACK_BITS));
     }
 
     /** The highest version that packs to this or less. */
     static Version unpack(IndexLayout layout, long packed) {
         long plain = Math.max(0, ((packed - layout.design().versionBase()) >> SLACK_BITS) - 1);
-        return new Version(new Epoch(plain >> COUNTER_BITS), plain & ((1L << COUNTER_BITS) - 1));
+        long place = plain >> COUNTER_BITS;
+        long eraBegan = place == 0 ? 0 : layout.id().value() - layout.id().value() % Epoch.IN_AN_ERA;
+        return new Version(new Epoch(eraBegan + place), plain & ((1L << COUNTER_BITS) - 1));
     }
 
     /** Whether one of our writes can have left this version. */

@@ -47,8 +47,7 @@ public final class Recovery {
         Windows.count(draft, saved.at());
         Map<String, Epoch> released = new TreeMap<>(saved.releasedEpochs());
         released.replaceAll((_, epoch) -> new Epoch(epoch.value() + LostEpochs.STRIDE));
-        // Agents and routers listen only to higher revisions, and the leader commits under a million a second.
-        draft.emit(new Event.Recovered(Math.max(saved.revision() + 1, now.toEpochMilli() * 1000), released));
+        draft.emit(new Event.Recovered(LostEpochs.revisionOfRecovery(saved, now), released));
         for (Dataset dataset : saved.datasets().values()) {
             Map<Integer, Sighting> unseen = new TreeMap<>();
             dataset.shards()

@@ -317,4 +317,9 @@ final class Cluster implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
     }
+
+    /** A dataset that is adopted from then on has epochs for which a load's history has no room. */
+    boolean wasRecovered() {
+        return new Operator(folder()).run("history", "controllers").output().matches("(?s).*\\b(restore|recover)\\b.*");
+    }
 }

@@ -53,7 +53,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
                 sound = true;
             }
         } finally {
-            if (sound && isUsual(context)) {
+            if (sound && isUsual(context) && !cluster.wasRecovered()) {
                 idle(context).push(cluster);
             } else if (sound) {
                 cluster.close();
