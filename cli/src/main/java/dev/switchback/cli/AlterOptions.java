@@ -48,7 +48,7 @@ final class AlterOptions {
             DatasetStatus status = DatasetVerbs.stillAdopted(
                     toAdopt.name(), new Waiting(verb, null).untilAtRest(() -> DatasetVerbs.look(verb, toAdopt.name())));
             if (!status.blockers().isEmpty()) {
-                throw new ProblemException(Problem.refused(status.blockers()));
+                throw new ProblemException(504, "adoption_stopped", "the adoption of " + toAdopt.name() + " is committed, but has stopped, so nothing was started: " + status.blockers().getFirst());
             }
             verb.output()
                     .note("adopted "

@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.cli.Waiting.Sighting;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
@@ -62,7 +63,22 @@ abstract class ChangingVerb extends Verb {
         if (dryRun || noWait || !(wait || timeout != null || waitsByDefault())) {
             return print(receipt);
         }
-        return follow(receipt);
+        try {
+            return follow(receipt);
+        } catch (ProblemException failure) {
+            throw ExitCode.of(failure.problem()) == ExitCode.UNKNOWN
+                    ? failure
+                    : Waiting.stoppedWatching(failure.problem().code(), "it cannot be watched", failure.problem().detail());
+        }
+    }
+
+    /** A committed step that has stopped goes on by itself once its blocker has gone, so it must not pass for a refusal. */
+    final ExitCode endedIf(boolean ended) {
+        if (ended) {
+            return ExitCode.DONE;
+        }
+        output().note("the command is committed, but its work has not ended; see 'switchback status'");
+        return ExitCode.UNKNOWN;
     }
 
     ExitCode print(Receipt receipt) {

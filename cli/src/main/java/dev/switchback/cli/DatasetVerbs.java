@@ -74,7 +74,7 @@ final class DatasetVerbs {
             if (hasFurtherTables) {
                 output().note(RECORD_LOCKS);
             }
-            return MigrationVerb.doneIf(status.blockers().isEmpty());
+            return endedIf(status.blockers().isEmpty());
         }
     }
 
@@ -125,7 +125,7 @@ final class DatasetVerbs {
                                     () -> name + "  released",
                                     receipt,
                                     Map.of("name", name, "stage", "released", "blockers", List.of())));
-            return MigrationVerb.doneIf(left.isEmpty());
+            return endedIf(left.isEmpty());
         }
     }
 }

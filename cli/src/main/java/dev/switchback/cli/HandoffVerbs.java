@@ -43,10 +43,13 @@ final class HandoffVerbs {
             return true;
         }
 
-        /** With no slice cut over, someone has rolled back in the meantime. */
+        /** With no slice cut over or on its way, every store has declined it, or someone has rolled back in the meantime. */
         @Override
         ExitCode judge(MigrationStatus status) {
-            return doneIf(status.slicesCutOver() > 0 && !isBlockedBy(status, "cutover_declined") && !isHalted(status));
+            if (status.slicesCutOver() == 0 && status.phase() != MigrationStatus.Phase.CUTOVER && isBlockedBy(status, "cutover_declined")) {
+                return ExitCode.REFUSED;
+            }
+            return endedIf(status.slicesCutOver() > 0 && !isBlockedBy(status, "cutover_declined") && !isHalted(status));
         }
     }
 
@@ -89,7 +92,7 @@ final class HandoffVerbs {
             boolean back = all ? status.phase() == MigrationStatus.Phase.ROLLED_BACK : status.slicesCutOver() == 0;
             boolean stalled = status.phase() == MigrationStatus.Phase.ROLLBACK
                     && isBlockedBy(status, Blocker.MIRROR_UNAVAILABLE, "old_store_restarted", "suspended");
-            return doneIf(back && !stalled && !isBlockedBy(status, "step_failed"));
+            return endedIf(back && !stalled && !isBlockedBy(status, "step_failed"));
         }
     }
 
@@ -189,7 +192,7 @@ final class HandoffVerbs {
 
         @Override
         ExitCode judge(MigrationStatus status) {
-            return doneIf(status.phase() == MigrationStatus.Phase.CONTRACTED);
+            return endedIf(status.phase() == MigrationStatus.Phase.CONTRACTED);
         }
 
         private @Nullable String answer() {

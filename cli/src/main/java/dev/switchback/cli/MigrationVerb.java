@@ -28,7 +28,7 @@ abstract class MigrationVerb extends ChangingVerb {
     abstract String migration();
 
     ExitCode judge(MigrationStatus status) {
-        return doneIf(!isHalted(status));
+        return endedIf(!isHalted(status));
     }
 
     @Override
@@ -59,16 +59,14 @@ abstract class MigrationVerb extends ChangingVerb {
                         "old_store_restarted");
     }
 
-    static ExitCode doneIf(boolean done) {
-        return done ? ExitCode.DONE : ExitCode.REFUSED;
-    }
+    
 
     /** For work that ends in a verdict. Other blockers, such as contract's pending gates, are no failure of it. */
     static ExitCode verdict(MigrationStatus status) {
         if (isBlockedBy(status, "differences")) {
             return ExitCode.DIFFERENCES;
         }
-        return doneIf(!status.paused()
+        boolean clean = !status.paused()
                 && !SHORT_OF_A_VERDICT.contains(status.phase())
                 && !isBlockedBy(
                         status,
@@ -80,6 +78,7 @@ abstract class MigrationVerb extends ChangingVerb {
                         "verdict_void",
                         "schema_changed",
                         "hidden_dependency")
-                && !isHalted(status));
+                && !isHalted(status);
+        return clean ? ExitCode.DONE : ExitCode.REFUSED;
     }
 }

@@ -52,7 +52,7 @@ record Waiting(Verb verb, @Nullable Duration timeout) {
         }
     }
 
-    private static ProblemException stoppedWatching(String code, String why, String lastSeen) {
+    static ProblemException stoppedWatching(String code, String why, String lastSeen) {
         return new ProblemException(
                 504, code, "the command is committed, but " + why + " (" + lastSeen + "); see 'switchback status'");
     }

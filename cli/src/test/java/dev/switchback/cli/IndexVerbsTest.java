@@ -154,7 +154,7 @@ class IndexVerbsTest extends CliFixture {
         assertThat(run("release finder")).extracting(Run::exitCode, Run::out).containsExactly(0, "finder  released\n");
 
         controller.on(ClusterStatus.PATH, cluster(status("finder", Phase.RELEASING, false)));
-        assertThat(run("release --detach finder").exitCode()).isEqualTo(3);
+        assertThat(run("release --detach finder").exitCode()).isEqualTo(5);
         assertThat(controller.commands.getLast().command()).isEqualTo(new Command.ReleaseIndex("finder", true));
     }
 

@@ -34,27 +34,28 @@ class WaitingTest extends CliFixture {
             verify split | WINDOW | schema_changed | 3
             verify split | WINDOW | schema_lost | 3
             verify split | WINDOW | log_behind | 3
-            cutover split | CANARY | schema_lost | 3
+            cutover split | CANARY | schema_lost | 5
             repair split | VERIFIED | | 0
             repair split | CANARY | differences | 4
             cutover split | WINDOW | window_open | 0
-            cutover split | CANARY | cutover_declined | 3
-            cutover split | CUTOVER | step_failed | 3
-            cutover split | VERIFIED | | 3
+            cutover split | CANARY | cutover_declined | 5
+            cutover split | VERIFY | cutover_declined | 3
+            cutover split | CUTOVER | step_failed | 5
+            cutover split | VERIFIED | | 5
             rollback split | VERIFY | differences | 0
-            rollback split | ROLLBACK | step_failed | 3
-            rollback split | WINDOW | | 3
+            rollback split | ROLLBACK | step_failed | 5
+            rollback split | WINDOW | | 5
             rollback split --all | ROLLED_BACK | | 0
-            rollback split --all | ROLLBACK | schema_changed | 3
+            rollback split --all | ROLLBACK | schema_changed | 5
             contract split --yes | CONTRACTED | | 0
-            contract split --yes | CONTRACT | step_failed | 3
+            contract split --yes | CONTRACT | step_failed | 5
             approve split --wait | WINDOW | window_open | 0
             start plan.yaml --wait | VERIFIED | unwrapped_writers | 0
             start plan.yaml --wait | DETACHED | detached | 3
-            cutover split | CANARY | mirror_unavailable | 3
-            rollback split | ROLLBACK | mirror_unavailable | 3
+            cutover split | CANARY | mirror_unavailable | 5
+            rollback split | ROLLBACK | mirror_unavailable | 5
             rollback split --detach | DETACHED | detached | 0
-            rollback split --detach | ROLLBACK | old_store_restarted | 3
+            rollback split --detach | ROLLBACK | old_store_restarted | 5
             """)
     void theStatusAtRestGivesTheExitCode(String commandLine, Phase phase, String blockers, int exitCode) {
         controller.on(
@@ -140,6 +141,16 @@ class WaitingTest extends CliFixture {
     }
 
     @Test
+    void anErrorAfterTheCommitIsNotTakenForOneBeforeIt() {
+        controller.on(STATUS, busy(Phase.CONTRACT), Problem.of(401, "unauthorized", "the token has ended"));
+
+        Run run = run("contract split --yes");
+
+        assertThat(run.exitCode()).isEqualTo(5);
+        assertThat(run.err()).contains("the command is committed");
+    }
+
+    @Test
     void adoptAndReleaseWaitForTheDataset() {
         controller.on(ClusterStatus.PATH, cluster(true), cluster(true), cluster(false));
         assertThat(run("adopt dataset.yaml"))
@@ -147,8 +158,8 @@ class WaitingTest extends CliFixture {
                 .containsExactly(0, "orders  active  store main  2 shards  layout original  epoch 1\n");
 
         controller.on(ClusterStatus.PATH, cluster(false, Blocker.of("step_failed", "permission denied", "")));
-        assertThat(run("adopt dataset.yaml").exitCode()).isEqualTo(3);
-        assertThat(run("release orders").exitCode()).isEqualTo(3);
+        assertThat(run("adopt dataset.yaml").exitCode()).isEqualTo(5);
+        assertThat(run("release orders").exitCode()).isEqualTo(5);
 
         controller.on(
                 ClusterStatus.PATH,

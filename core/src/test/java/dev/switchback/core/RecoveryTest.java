@@ -286,8 +286,8 @@ class RecoveryTest {
 
     @Test
     void oneBackupThatIsRestoredTwiceGivesNoEpochTwice() {
-        for (State backup : List.of(State.EMPTY, Scenario.adopted().run(Scenario.RELEASE).settle().state)) {
-            Scenario scenario = new Scenario();
+        Scenario scenario = Scenario.adopted().run(Scenario.RELEASE).settle();
+for (State backup : List.of(State.EMPTY, scenario.state)) {
             Epoch first = restore(scenario, backup).reply(Scenario.ADOPT).epoch();
             Epoch second = restore(scenario.pass(Duration.ofSeconds(1)), backup).reply(Scenario.ADOPT).epoch();
 

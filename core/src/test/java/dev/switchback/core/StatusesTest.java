@@ -182,4 +182,23 @@ class StatusesTest {
         MigrationStatus status = scenario.status();
         return status.phase() + " " + (status.busy() ? "busy" : status.next());
     }
+
+    @Test
+    void aMovesContractStaysBusyThoughItVoidsItsOwnVerdict() {
+        MoveScenario move = MoveScenario.cutOver().approve(MoveScenario.MOVE).run(MoveScenario.CONTRACT);
+        move.links().forEach(link -> link.faults = List.of(Blocker.of("verdict_void", "row security was turned on", "run verify")));
+
+        assertThat(move.report().status().busy()).isTrue();
+        assertThat(move.status().blockers()).isEmpty();
+    }
+
+    @Test
+    void noDetachIsAdvisedWhileTheOldStoreIsDownToo() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.leave.forEach(move::kill);
+        assertThat(move.hear(Duration.ofMinutes(1)).status().next()).contains("--detach");
+
+        move.main.forEach(move::kill);
+        assertThat(move.hear(Duration.ofMinutes(1)).status().toString()).doesNotContain("--detach");
+    }
 }

@@ -3,7 +3,7 @@
 import { send } from './api.js';
 import { blockerList } from './blockers.js';
 import { byId, fill, h } from './dom.js';
-import { gateOf, hasEnded, isBeingRebuilt } from './standing.js';
+import { anchored, gateOf, hasEnded, isBeingRebuilt } from './standing.js';
 
 const VERBS = ['pause', 'resume', 'throttle', 'verify', 'cutover', 'approve', 'rollback'];
 const SECOND_TRY_MILLIS = 5000;
@@ -26,7 +26,7 @@ export function follow(seen) {
   byId('actions').hidden = hasEnded(status);
   byId('pause').hidden = status.paused || isBeingRebuilt(status);
   byId('throttle').hidden = isBeingRebuilt(status);
-  byId('resume').hidden = !status.paused;
+  byId('resume').hidden = !status.paused || isBeingRebuilt(status);
   for (const verb of ['cutover', 'approve', 'rollback']) byId(verb).hidden = !gateOf(detail, verb);
   for (const verb of VERBS) {
     const role = verb === 'approve' ? 'approver' : 'operator';
@@ -42,7 +42,7 @@ export function follow(seen) {
 }
 
 /** All that a dry run's answer may depend on. */
-const circumstances = () => JSON.stringify([page.detail.basis, page.detail.status.throttle, gateCodes()]);
+const circumstances = () => JSON.stringify([page.detail.basis, page.detail.status.throttle, gateCodes(), anchored(page.sessions)]);
 
 const gateCodes = () => page.detail.gates.map((gate) => [gate.verdict, gate.blockers.map((blocker) => blocker.code)]);
 
@@ -76,7 +76,7 @@ export function wire(afterCommand) {
   refresh = afterCommand;
   for (const verb of ['pause', 'resume', 'rollback']) byId(verb).addEventListener('click', () => run(request(verb)));
   byId('verify').addEventListener('click', () => (page.detail.basis?.approved
-    ? ask('verify', 'Verify', [h('p', { class: 'warn' }, 'A new round ends the approval.')])
+    ? ask('verify', 'Verify', [h('p', { class: 'warn' }, `A new round ends the approval of ${page.detail.status.index?.migration ?? page.detail.status.name}.`)])
     : run(request('verify'))));
   byId('throttle').addEventListener('click', () => {
     const { throttle } = page.detail.status;
@@ -132,7 +132,8 @@ async function preview(isSecondTry = false) {
   if (invalid) return;
   const outcome = await send(requestAsked(), true);
   if (mine !== previews) return;
-  fill('dialog-preview', described(outcome, true));
+  const ended = asking.command.verb === 'cutover' && outcome.reply?.changed ? anchored(page.sessions) : [];
+  fill('dialog-preview', described(outcome, true, '', ended));
   byId('dialog-confirm').disabled = !outcome.reply?.changed;
   // A cause that comes and goes between two polls never shows on the page.
   if (outcome.problem && !isSecondTry) setTimeout(() => mine === previews && byId('dialog').open && preview(true), SECOND_TRY_MILLIS);
@@ -164,10 +165,11 @@ function isOutdated(audit) {
   return (own >= 0 || !result.changed) && own < commands.length - 1;
 }
 
-function described({ reply, problem }, dryRun, about = '') {
+function described({ reply, problem }, dryRun, about = '', warnings = []) {
   const line = (colour, ...content) => h('div', { class: `outcome ${colour}` }, about, content);
   if (reply) {
     const lead = reply.changed ? (dryRun ? 'The result would be' : 'Committed') : 'Already so';
+    if (warnings.length > 0) return line('warn', `${lead}: ${reply.message}`, warnings.map((warning) => h('p', {}, warning)));
     return line(reply.changed ? 'good' : 'idle', `${lead}: ${reply.message}`);
   }
   if (problem.status === 504 && !dryRun) {

@@ -35,7 +35,7 @@ export async function send({ command, shown }, dryRun = false) {
   for (let tries = 1; ; tries++) {
     const outcome = await call('commands', COMMAND_MILLIS, request);
     const status = outcome.problem?.status ?? 200;
-    if (status < 503) return outcome;
+    if (status < 503) return status === 200 || status === 409 ? outcome : inDoubt ?? outcome;
     if (status === 504) inDoubt = outcome;
     // Once a try may have been committed, no later one can show that it was not.
     if (tries === COMMAND_TRIES) return inDoubt ?? outcome;

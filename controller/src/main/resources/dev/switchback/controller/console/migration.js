@@ -4,7 +4,7 @@ import { blockerList } from './blockers.js';
 import { chart } from './chart.js';
 import { byId, h, panel, pill, table } from './dom.js';
 import { drawMap } from './map.js';
-import { gateOf, hasEnded, headline, isBeingRebuilt, isIndexItself, outages, tone } from './standing.js';
+import { anchored, gateOf, hasEnded, headline, isBeingRebuilt, isIndexItself, outages, tone } from './standing.js';
 import { compact, count, counted, groupInWords, moment, span, words } from './words.js';
 
 const STEPS = ['Expand', 'Backfill', 'Verify', 'Cutover', 'Window', 'Approve', 'Contract'];
@@ -85,7 +85,9 @@ function goBack(detail) {
   if (gate.verdict === 'blocked') return reply('bad', 'Rollback would be refused:', { blockers: gate.blockers });
   const outage = detail.shards.flatMap(outages);
   if (outage.length > 0 && (gate.verdict === 'open' || status.phase === 'rollback') && !onlyNewIndexIsOut(status, outage)) {
-    return reply('bad', 'A rollback would wait for this:', { blockers: outage, command: wayOut(status) });
+    // An agent that cannot reach a move's old server does not look at the new one.
+    const both = status.when_down && outage.some(({ code }) => code === 'store_unreachable') ? ['It needs both stores. Bring back each one that is down.'] : [];
+    return reply('bad', 'A rollback would wait for this:', { blockers: outage, command: wayOut(status), notes: [...both, ...status.notes] });
   }
   if (gate.verdict === 'open') {
     const after = outage.length === 0 ? ' Both stay written.' : '';
@@ -96,6 +98,10 @@ function goBack(detail) {
     const onlyOtherStore = outage.every(({ code }) => code === 'mirror_unavailable' || code === 'suspended');
     const command = onlyOtherStore ? `switchback rollback --all --detach ${status.name}` : null;
     return reply('warn', 'Nothing is cut over. Removing all that it added would wait for this:', { blockers: outage, command });
+  }
+  if (status.phase === 'detached') {
+    const unseen = 'Nothing looks at a detached store. If you know that it answers, leave out --detach to clear it too.';
+    return reply('warn', 'Nothing is cut over. To end it without the detached store:', { command: `switchback rollback --all --detach ${status.name}`, notes: [unseen, ...status.notes] });
   }
   return reply('good', 'Nothing is cut over. To remove all that it added:', { command: `switchback rollback --all ${status.name}` });
 }
@@ -162,12 +168,14 @@ const faults = ([name, found]) =>
 
 function sessions(groups) {
   const alike = Map.groupBy(groups, ({ role, application, database, anchor }) => JSON.stringify([role, application, database, anchor]));
-  return groups.length === 0 ? h('p', { class: 'muted' }, 'None.') : table(['Role', 'Application', 'Database', 'Sessions', 'At a handoff'],
+  if (groups.length === 0) return h('p', { class: 'muted' }, 'None.');
+  const listed = table(['Role', 'Application', 'Database', 'Sessions', 'At a handoff'],
     [...alike.values()].map((all) => {
       const [{ role, application, database, anchor }] = all;
       const total = all.reduce((sum, group) => sum + group.count, 0);
       return [role, application, database, count(total), anchor ? h('span', { class: 'warn' }, `ended, for ${anchor}`) : 'kept'];
     }));
+  return [anchored({ groups }).map((warning) => h('p', { class: 'warn' }, warning)), listed];
 }
 
 const routers = ([all, epoch, lagging]) => [

@@ -2,6 +2,8 @@
 
 import { percentSoFar, words } from './words.js';
 
+import { counted } from './words.js';
+
 export const hasEnded = (status) => ['contracted', 'rolled_back'].includes(status.phase);
 
 export const isIndexItself = (status) => status.index?.name === status.name;
@@ -32,3 +34,9 @@ const OUT_OF_REACH = ['store_unreachable', 'store_refuses_writes', 'old_store_re
 export const outages = (shard) => shard.waiting.filter((reason) => OUT_OF_REACH.includes(reason.code));
 
 export const gateOf = (detail, command) => detail.gates.find((gate) => gate.command === command);
+
+/** A sentence for each kind of session on the SQL port that cannot follow a handoff. */
+export function anchored(sessions) {
+  const alike = Map.groupBy((sessions?.groups ?? []).filter(({ anchor }) => anchor), ({ role, database, anchor }) => `${role} on ${database}, for ${anchor}`);
+  return [...alike].map(([who, groups]) => `A handoff ends ${counted(groups.reduce((sum, group) => sum + group.count, 0), 'session')} of ${who}.`);
+}

@@ -1,5 +1,6 @@
 package dev.switchback.core.migration;
 
+import java.util.function.Function;
 import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
@@ -117,6 +118,16 @@ public final class IndexVerbs {
                         || work.equals(index.own())
                         || Subject.of(state, index).mirrors().allMatch(MirrorFacts::copied))
                 .toList();
+    }
+
+    /** The rebuild whose work was changed by a command that named its index. */
+    public static Optional<String> rebuildSteered(State before, State after, String named) {
+        Function<State, Optional<IndexMigration>> rebuild =
+                state -> Optional.ofNullable(state.search().indexes().get(named)).map(Index::migration);
+        return rebuild.apply(after)
+                .filter(now -> !now.name().equals(named))
+                .filter(now -> rebuild.apply(before).filter(was -> !was.work().equals(now.work())).isPresent())
+                .map(IndexMigration::name);
     }
 
     /** The index on which this migration runs. */

@@ -1,5 +1,6 @@
 package dev.switchback.core.migration;
 
+import dev.switchback.core.state.Ending;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Links;
@@ -69,7 +70,7 @@ public final class Work {
     /** An agent advises a rollback, which is refused after contract, and would lose what a restored old store lacks. */
     private Blocker withSafeAdvice(Blocker failed) {
         String retry = "remove the cause, and the step is tried again; ";
-        if (dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
+if (isPastRollback()) {
             return Blocker.of(
                     failed.code(), failed.message(), retry + "a store that has lost records needs a later disk");
         }
@@ -80,6 +81,18 @@ public final class Work {
                         retry
                                 + "or restore a later backup of the old server, which has yet to get back what only the new store holds")
                 : failed;
+    }
+
+    private boolean isPastRollback() {
+        Ending ending = dataset.ending();
+        return dataset.isIn(MigrationOrders.Stage.CONTRACTING)
+                || (ending != null && ending.leftovers() != null && ending.leftovers().contracted());
+    }
+
+    private Blocker withoutRollback(Blocker delay) {
+        return delay.code().equals("held_up") && isPastRollback()
+                ? Blocker.of(delay.code(), delay.message(), "let them end, or end them with pg_terminate_backend")
+                : delay;
     }
 
     /** A committed detach that some old server will not apply, or a readmit that is withheld, because it has restarted. */
@@ -130,20 +143,46 @@ public final class Work {
                 .anyMatch(heard -> heard.reach() == Progress.Reach.OLD_ONLY);
     }
 
-    /** Their records are whole, but their clients and listeners have not been told. */
+    /** Their records are whole, but their clients and listeners have not been told. A server keeps one count for all of its links. */
     public Optional<String> lostCommits() {
-        List<String> links = dataset.shards().stream()
+        List<String> servers = dataset.shards().stream()
+.filter(_ -> dataset.moving())
                 .filter(link -> ofMigration(link)
                         .filter(heard -> heard.figures().lostCommits() > 0)
                         .isPresent())
-                .map(dataset::nameOf)
-                .toList();
-        return links.isEmpty()
+                .map(link -> dataset.running().move().store().shardName(dataset.slicing().link(link.number()).to()))
+.distinct().sorted().toList(); return servers.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "the new store of " + ShardBlockers.names(links) + " has lost a commit that the old store had"
+                        (servers.size() > 1 ? "each of " : "") + ShardBlockers.names(servers) + " has lost a commit that the old store had"
                                 + " taken. Its records have been copied from there, its client was told that the outcome is"
                                 + " unknown, and any NOTIFY of it was not sent");
+    }
+
+    /** Whether some shard, in a move some old server, is not being looked at. Every way back needs those. */
+    public boolean hasLostSight() {
+        return dataset.shards().stream()
+                .flatMap(shard -> heard(shard).stream())
+                .anyMatch(heard -> !heard.recent() || heard.reach() == Progress.Reach.NONE);
+    }
+
+    /** An index's round reads only what was written since the last, and yet vouches for all once it has ended. */
+    public long verifiedRecords() {
+        return dataset.shards().stream()
+                .mapToLong(shard -> ofMigration(shard)
+                        .map(Progress.Heard::figures)
+                        .map(figures -> hasEndedIndexRound(shard)
+                                ? Math.max(figures.verifiedRecords(), figures.totalRecords())
+                                : figures.verifiedRecords())
+                        .orElse(0L))
+                .sum();
+    }
+
+    private boolean hasEndedIndexRound(ShardRecord shard) {
+        return subject instanceof Subject.OfIndex of
+                && of.index().staying().stream()
+                        .anyMatch(work -> work.layout().id().equals(of.layoutId())
+                                && of.mirror(shard).verifiedRound() >= work.verifyRound());
     }
 
     public List<String> waiting() {
@@ -238,7 +277,7 @@ public final class Work {
                     : List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
         }
         return Stream.concat(
-                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).stream(),
+                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).map(this::withoutRollback).stream(),
                         recent.map(ShardProgress::slowed).map(reason -> Blocker.of("slowed", reason, "")).stream())
                 .toList();
     }

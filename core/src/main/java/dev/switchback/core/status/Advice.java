@@ -23,12 +23,25 @@ record Advice(State state, Instant now) {
     /** The command line, or null. One that the stores would have to inspect first, as {@code amend}, may yet be refused. */
     @Nullable
     String vet(@Nullable Next next, List<Blocker> delays) {
-        if (next == null
-                || (!next.leadsBack() && delays.stream().map(Blocker::code).anyMatch(SHARD_IS_DOWN::contains))) {
+        if (next == null || (!next.leadsBack() && !outages(delays).isEmpty())) {
             return null;
         }
         Command command = next.command();
         return command == null || dryRun(command) instanceof Outcome.Accepted ? next.toString() : null;
+    }
+
+    /** Those of the delays under which a shard's last facts may no longer hold. */
+    List<Blocker> outages(List<Blocker> delays) {
+        return delays.stream()
+                .filter(delay -> SHARD_IS_DOWN.contains(delay.code()) || (delay.code().equals("silent") && !state.agents().isEmpty()))
+                .toList();
+    }
+
+    /** With the old server away too, a detach would wait for that, and then leave one copy though both stores may be back. */
+    static Blocker withoutDetach(Blocker blocker) {
+        return blocker.code().equals(Blocker.MIRROR_UNAVAILABLE)
+                ? Blocker.of(blocker.code(), blocker.message(), "bring both stores back, with an agent")
+                : blocker;
     }
 
     /** So that what is shown cannot differ from what the command does. */

@@ -77,7 +77,7 @@ public final class Details {
         return new MigrationDetail(
                 status,
                 attention(Stream.concat(delays.stream(), status.blockers().stream())),
-                migration.isPresent() ? gates(name) : List.of(),
+                migration.isPresent() ? gates(name, new Advice(state, now).outages(delays)) : List.of(),
                 subject.map(each -> shards(each, status.phase(), migration.isPresent()))
                         .orElse(List.of()),
                 subject.map(each -> lagging(each.dataset())).orElse(List.of()),
@@ -92,12 +92,16 @@ public final class Details {
         return List.copyOf(byCode.values());
     }
 
-    private List<Gate> gates(String name) {
+    private List<Gate> gates(String name, List<Blocker> outages) {
         return List.of(
-                gate("cutover", new Command.Cutover(name, 100)),
+                openOnlyInSight(gate("cutover", new Command.Cutover(name, 100)), outages),
                 gate("rollback", new Command.Rollback(name, false, false, false, false, false)),
-                gate("approve", new Command.Approve(name)),
-                gate("contract", new Command.Contract(name)));
+                openOnlyInSight(gate("approve", new Command.Approve(name)), outages),
+                openOnlyInSight(gate("contract", new Command.Contract(name)), outages));
+    }
+
+    private static Gate openOnlyInSight(Gate gate, List<Blocker> outages) {
+        return gate.verdict() == Verdict.OPEN && !outages.isEmpty() ? new Gate(gate.command(), Verdict.BLOCKED, "", outages) : gate;
     }
 
     private Gate gate(String verb, Command command) {

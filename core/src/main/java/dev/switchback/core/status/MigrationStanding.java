@@ -61,13 +61,18 @@ public final class MigrationStanding {
     private boolean stillContracting(ShardRecord shard) {
         MirrorFacts mirror = subject.mirror(shard);
         return !Contracts.isDone(dataset, shard)
-                && (mirror.faults().isEmpty() || (!orders.paused() && ladder.verifying(mirror)));
+                && (isPastVerdicts() || mirror.faults().isEmpty() || (!orders.paused() && ladder.verifying(mirror)));
+    }
+
+    /** A move's contract changes the old tables as it goes, which voids the verdict, and no link asks for one again. */
+    private boolean isPastVerdicts() {
+        return dataset.moving() && orders.stage() == MigrationOrders.Stage.CONTRACTING;
     }
 
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
     public List<Blocker> blockers(State state, Instant now) {
-        if (migration.removing()) {
-            return List.of();
+        if (migration.removing() || isPastVerdicts()) {
+ return List.of();
         }
         if (isDetached()) {
             return phase() == Phase.DETACHED ? List.of(Detaches.blocker(dataset)) : List.of();
@@ -134,7 +139,7 @@ public final class MigrationStanding {
     }
 
     public @Nullable Next nextCommand(boolean busy) {
-        if (busy) {
+        if (busy || isPastVerdicts()) {
             return null;
         }
         if (isDetached()) {

@@ -127,6 +127,7 @@ public final class Statuses {
             next = Next.detach(migration.name());
         }
         Gates.addOtherCodes(blockers, standing.blockers(state, now));
+        boolean unseen = work.hasLostSight();
         return new MigrationStatus(
                 migration.name(),
                 dataset.name(),
@@ -136,7 +137,7 @@ public final class Statuses {
                 migration.orders().paused(),
                 work.sum(ShardProgress::totalRecords),
                 work.sum(ShardProgress::copiedRecords),
-                work.sum(ShardProgress::verifiedRecords),
+                work.verifiedRecords(),
                 work.recordsPerSecond(),
                 work.etaSeconds(),
                 dataset.slices(),
@@ -147,10 +148,10 @@ public final class Statuses {
                 RouterGate.confirming(state, dataset),
                 migration.orders().throttle(),
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
-                List.copyOf(blockers),
-                FreezeGate.waiting(state, held, work.waiting()),
-                new Advice(state, now).vet(next, work.delays()),
-                standing.unwrappedWriters(),
+                blockers.stream().map(blocker -> unseen ? Advice.withoutDetach(blocker) : blocker).toList(),
+FreezeGate.waiting(state, held, work.waiting()),
+unseen ? null : new Advice(state, now).vet(next, work.delays()),
+standing.unwrappedWriters(),
                 Stream.concat(standing.notes(state).stream(), work.lostCommits().stream())
                         .toList(),
                 null,
@@ -275,7 +276,7 @@ public final class Statuses {
                 position.paused(),
                 work.sum(ShardProgress::totalRecords),
                 work.sum(ShardProgress::copiedRecords),
-                work.sum(ShardProgress::verifiedRecords),
+                work.verifiedRecords(),
                 work.recordsPerSecond(),
                 work.etaSeconds(),
                 1,
@@ -286,8 +287,8 @@ public final class Statuses {
                 position.windowEnd(),
                 List.copyOf(blockers),
                 FreezeGate.waiting(state, held, work.waiting()),
-                new Advice(state, now).vet(next, work.delays()),
-                List.of(),
+                work.hasLostSight() ? null : new Advice(state, now).vet(next, work.delays()),
+List.of(),
                 facts.notes(),
                 facts.summary(),
                 null,

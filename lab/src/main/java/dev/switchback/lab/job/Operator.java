@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** Gives real commands to one local fleet, by default in this JVM, and keeps a record of them for the checker. */
 public final class Operator {
     public static final int REFUSED = 3;
+    public static final int NOT_ENDED = 5;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

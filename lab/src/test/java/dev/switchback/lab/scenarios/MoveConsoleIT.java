@@ -23,6 +23,11 @@ class MoveConsoleIT extends MoveScenario {
             if (victim == Side.NEW) {
                 browser.awaitText(".answer:last-child", "switchback rollback --detach " + migration);
                 assertThat(status().next()).contains("rollback --detach");
+
+                cluster.kill(Side.OLD.server);
+                browser.awaitText(".answer:last-child", "Bring back each one");
+                await("no detach is advised", () -> !browser.text("#answers").contains("--detach"));
+                assertThat(status().next()).isNull();
             }
             cluster.restartWhatIsDown();
         }
@@ -44,6 +49,11 @@ class MoveConsoleIT extends MoveScenario {
         browser.open(cluster.fleet().controllers().getFirst() + "/#name=" + migration);
         browser.signIn(FleetToken.of(cluster.fleet()));
         browser.awaitText("#sessions", "ended, for a LISTEN");
+        browser.emulate(1280, "light");
+        browser.click("#cutover");
+        browser.awaitText("#dialog-preview .warn", "A handoff ends 1 session");
+        browser.click("#dialog-cancel");
+        assertThat(browser.script("const right = (of) => document.querySelector(of).getBoundingClientRect().right; return right('#sessions .warn') <= right('#sessions')")).isEqualTo(true);
         browser.awaitText(".answer:last-child", "switchback rollback --all " + migration);
 
         cluster.kill(Side.NEW.server);
@@ -53,6 +63,30 @@ class MoveConsoleIT extends MoveScenario {
         browser.screenshot("move");
         cluster.restartWhatIsDown();
         awaitRest();
+        browser.expectNoComplaints();
+    }
+
+    @Test
+    void nothingThatCannotBeSeenIsCalledOpenOrReliedOn() {
+        startWithAuthority(Side.OLD);
+        Browser browser = closedAtTheEnd(new Browser());
+        browser.open(cluster.fleet().controllers().getFirst() + "/#name=" + migration);
+        browser.signIn(FleetToken.of(cluster.fleet()));
+
+        for (String[] victims : new String[][] {{Side.OLD.server}, {"agent-0", "agent-1"}}) {
+            browser.awaitText("[data-gate=cutover] .pill", "open");
+            cluster.kill(victims);
+            browser.awaitText("[data-gate=cutover] .pill", "blocked");
+            assertThat(operator.run("status", migration, "--why").output()).doesNotContain("cutover: open", "switchback cutover");
+            cluster.restartWhatIsDown();
+        }
+
+        browser.awaitText("[data-gate=cutover] .pill", "open");
+        cluster.kill(Side.NEW.server);
+        run("rollback", "--detach");
+        browser.awaitText("#title", "detached");
+        assertThat(browser.text(".answer:last-child code")).isEqualTo("switchback rollback --all --detach " + migration);
+        cluster.restartWhatIsDown();
         browser.expectNoComplaints();
     }
 }

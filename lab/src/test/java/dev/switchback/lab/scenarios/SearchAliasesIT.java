@@ -21,7 +21,7 @@ class SearchAliasesIT extends SearchScenario {
         openSearch.call("PUT", "/staff_v7/_alias/senior", "{\"filter\": {\"term\": {\"grade\": \"senior\"}}}");
         await("the late alias hides the witnesses", () -> count("late") == count(INDEX));
 
-        assertThat(blockersOf(Operator.REFUSED, "cutover", migration, "--wait")
+        assertThat(blockersOf(Operator.NOT_ENDED, "cutover", migration, "--wait")
                         .get("alias_does_not_fit")
                         .message())
                 .contains("senior", "grade");

@@ -1,5 +1,6 @@
 package dev.switchback.lab.scenarios;
 
+import org.assertj.core.api.SoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.load.FleetToken;
@@ -46,6 +47,35 @@ class SearchConsoleIT extends SearchScenario {
         cluster.restartWhatIsDown();
         browser.awaitCount(".shard.stopped", 0);
         awaitRestAt(Phase.VERIFIED);
+        browser.expectNoComplaints();
+    }
+
+    @Test
+    void theIndexsPageChangesNoRebuildUnseenAndAShortRoundCountsWhole() {
+        buildIndex();
+        start("--wait");
+        run("cutover");
+        run("verify");
+        verifyAndApprove();
+        Browser browser = closedAtTheEnd(new Browser());
+        browser.open(cluster.fleet().controllers().getFirst());
+        browser.signIn(FleetToken.of(cluster.fleet()));
+        SoftAssertions page = new SoftAssertions();
+
+        visit(browser, migration, "window");
+        page.assertThat(browser.text("#figures div:nth-child(2)")).matches("(?i)Verified\\s+([1-9][\\d,]*)\\s*of \\1");
+
+        run("pause");
+        visit(browser, INDEX, "serving");
+        browser.click("#verify");
+        page.assertThat(browser.text("#dialog")).contains("ends the approval of " + migration);
+        page.assertAll();
+        browser.click("#dialog-confirm");
+        browser.awaitText("#title", "paused");
+        assertThat(browser.text("#actions button")).isEqualTo("Verify");
+
+        visit(browser, migration, "window");
+        browser.awaitText("#audit", "by its index");
         browser.expectNoComplaints();
     }
 

@@ -23,7 +23,7 @@ public record MigrationDetail(
     public static final String SUFFIX = "/detail";
 
     /**
-     * What a command would meet now, as a dry run of it says.
+     * What a command would meet now, as a dry run of it says. No step forward is open while a shard cannot be seen.
      *
      * @param message what it would do, unless it is blocked
      */
