@@ -147,7 +147,7 @@ active [ALL] proctype Some() provided (group[0].begun) {
   :: d_step { ALONE && HAS(group[g].seats & group[g].voters, ONE) \
          && (group[g].begun || group[g].unpledged == 0 && group[g].seats == group[g].heard) -> \
        newId(ONE); waiting = waiting & ~SET; group[g].begun = true; group[g].running = group[g].running | SET; \
-       copy(disk[ONE], group[g]) }
+       keptRunning = keptRunning | SET; copy(disk[ONE], group[g]) }
   do
   :: d_step { ALONE && crashes < CRASHES -> CRASH(ONE) }
   :: d_step { ALONE && backups < MINORITY ->

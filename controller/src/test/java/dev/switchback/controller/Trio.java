@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import java.util.function.Consumer;
 import dev.switchback.controller.raft.Seat;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
@@ -47,13 +48,21 @@ public final class Trio implements AutoCloseable {
     private final Map<Integer, ControllerNode> running = new HashMap<>();
 
     public Trio(Path dir) {
+        this(dir, Trio::startAll);
+    }
+
+    public static Trio stopped(Path dir) {
+        return new Trio(dir, _ -> {});
+    }
+
+    private Trio(Path dir, Consumer<Trio> starting) {
         this.dir = dir;
         for (int member = 0; member < 3; member++) {
             urls.add(URI.create("http://127.0.0.1:" + freePort()));
             peers.put(name(member), "127.0.0.1:" + freePort());
         }
-        startAll();
-    }
+        starting.accept(this);
+}
 
     /** Below the range of outgoing connections, which could take the port while its controller is stopped. */
     public static int freePort() {
@@ -202,7 +211,7 @@ public final class Trio implements AutoCloseable {
         answered(() -> any().post(CommandRequest.PATH, request, CommandReply.class, PATIENCE));
     }
 
-    int leader() {
+    public int leader() {
         String leader = eventually(
                 () -> any().get(ClusterStatus.PATH, ClusterStatus.class, PATIENCE)
                         .leader(),

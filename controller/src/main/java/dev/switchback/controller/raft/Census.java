@@ -54,6 +54,11 @@ public record Census(Presence self, List<Presence> all) {
                 .anyMatch(one -> one.votes() && one.voters().stream().allMatch(ids -> isMajority(running, ids)));
     }
 
+    /** Whether a majority has a leader without this controller. */
+    boolean othersAreReady() {
+        return isMajority(namesOf(heard().stream().filter(one -> one.ready() && !one.equals(self)).toList()), self.members().keySet());
+    }
+
     public boolean heardMajority() {
         return isMajority(namesOf(heard()), self.members().keySet());
     }

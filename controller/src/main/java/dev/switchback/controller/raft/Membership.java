@@ -25,8 +25,11 @@ public final class Membership {
 
     private static final Duration WHILE_NOT = Duration.ofMillis(50);
     private static final Duration DISMISSAL_WAIT = Duration.ofSeconds(2);
-    /** Voters whose logs disagree on who votes may look like a majority, and yet elect nobody. */
-    private static final int ROUNDS_FOR_AN_ELECTION = 200;
+    /** Voters may look like a majority and elect nobody: their logs may disagree on who votes, and Ratis counts no vote from an empty one. */
+    private final Impasse leaderless = new Impasse(Duration.ofSeconds(10));
+
+    /** Longer than the leader waits before it tries a new term, which costs no vote. */
+    private final Impasse leftBehind = new Impasse(LeftOutVoters.LIMIT.multipliedBy(2));
 
     private final Seat seat;
     private final Peers peers;
@@ -37,7 +40,7 @@ public final class Membership {
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
     private long censusNanos = System.nanoTime();
-    private int leaderlessRounds;
+    
     private String logged = "";
 
     public Membership(Seat seat, Peers peers, Consumer<Census> listener) {
@@ -147,8 +150,16 @@ public final class Membership {
     private void step(Census census) {
         Presence self = census.self();
         Optional<Presence> leader = census.leader();
-        if (leader.isPresent() || census.doubt().isPresent()) {
-            leaderlessRounds = 0;
+        boolean electsNobody = leaderless.isOverdue(leader.isEmpty() && census.doubt().isEmpty());
+        if (self.ready()) {
+            leaderless.hasEnded();
+            leftBehind.hasEnded();
+        }
+        if (leftBehind.isOverdue(!self.ready() && !self.waits() && refusal == null) && census.othersAreReady()) {
+            // Whatever has stuck in Ratis, here or in the leader's sender, belongs to this id.
+            LOG.warn("{} has long been unable to follow the leader, so it joins anew", self.id());
+            seat.leave(self.id());
+            return;
         }
         Optional<Presence> guide = census.cofounder().or(() -> leader);
         if (self.waits() && guide.isPresent()) {
@@ -162,8 +173,7 @@ public final class Membership {
                             seat.raft().dismiss(id, self.voters().getFirst().size()));
         } else if (census.doubt().isEmpty()
                 && census.isFirstFounder()
-                && (!census.canElect() || ++leaderlessRounds > ROUNDS_FOR_AN_ELECTION)) {
-            leaderlessRounds = 0;
+                && (!census.canElect() || electsNobody)) {
             founding.fromEveryDisk(census);
         }
     }

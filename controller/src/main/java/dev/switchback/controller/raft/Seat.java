@@ -122,6 +122,10 @@ public final class Seat implements AutoCloseable {
                     config.tls());
             raft.whenStopped(stop -> stoppedByItself(id, stop));
             run = new Run(id, Contents.NOTHING, generation, raft);
+            if (generation.founders().containsKey(id)) {
+                // It votes from here on, and its disk has the origin, even if no entry ever reaches it.
+                keptRunning = true;
+            }
         });
     }
 

@@ -1,5 +1,8 @@
 package dev.switchback.controller.raft;
 
+import dev.switchback.protocol.operator.History;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import static dev.switchback.controller.Trio.answered;
 import static dev.switchback.controller.Trio.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Ways in which a Ratis leader never finishes a rejoin, made at Ratis's own hold points. */
 class StalledLeaderTest {
     private static final String SENDING = GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST;
-    private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
+    private static final String RECEIVING = "RaftServerImpl.appendEntries";
+private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
 
     @TempDir
     private Path dir;
@@ -34,14 +38,15 @@ class StalledLeaderTest {
     @AfterEach
     void leaveRatisAlone() {
         CodeInjectionForTesting.remove(SENDING);
-        CodeInjectionForTesting.remove(REPLYING);
+        CodeInjectionForTesting.remove(RECEIVING);
+CodeInjectionForTesting.remove(REPLYING);
     }
 
     @Test
     void aJoinerCatchesUpAfterTheThreadThatSendsToItHasFailed() {
         try (Trio trio = new Trio(dir)) {
             trio.stop(2);
-            AtomicBoolean failed = failAJoinersSender(trio);
+            AtomicBoolean failed = failAJoinersSender();
 
             trio.start(2);
 
@@ -57,7 +62,7 @@ class StalledLeaderTest {
             AtomicBoolean replaced = new AtomicBoolean();
             CodeInjectionForTesting.put(SENDING, (leader, _, args) -> {
                 if (args[0] instanceof AppendEntriesRequestProto
-                        && isOf(trio, leader)
+                        && isOurs(leader)
                         && struck.compareAndSet(false, true)) {
                     while (!Thread.currentThread().isInterrupted()) {
                         LockSupport.park();
@@ -104,18 +109,68 @@ class StalledLeaderTest {
         }
     }
 
-    /** The hold point is the whole process's, so it spares other tests' controllers. */
-    private static boolean isOf(Trio trio, Object raftId) {
-        return IntStream.range(0, 3)
-                .anyMatch(member -> Files.exists(trio.data(member).resolve("runs/" + raftId)));
+    @Test
+    void aMemberWhoseLogTakesNoEntryAnyMoreJoinsAnew() {
+        AtomicReference<Object> wedged = new AtomicReference<>();
+        CodeInjectionForTesting.put(RECEIVING, (follower, _, _) -> {
+            if (isOurs(follower) && follower.equals(wedged.updateAndGet(first -> first == null ? follower : first))) {
+                throw new IllegalStateException("an earlier append has failed");
+            }
+            return true;
+        });
+        CodeInjectionForTesting.put(SENDING, (sender, _, _) -> {
+            if (sender.equals(wedged.get())) {
+                throw new IllegalStateException("it does not lead either");
+            }
+            return true;
+        });
+        try (Trio trio = new Trio(dir)) {
+            assertThat(isOurs(wedged.get())).as("its first run is kept").isFalse();
+            trio.stop(trio.leader());
+            trio.define("main");
+        }
     }
 
-    private static AtomicBoolean failAJoinersSender(Trio trio) {
+    @Test
+    void twoFoundersGoOnWhenTheLeaderDiesBeforeOneHasAnEntry() {
+        AtomicReference<String> slow = new AtomicReference<>();
+        CodeInjectionForTesting.put(SENDING, (sender, _, args) -> {
+            if (isOurs(sender) && args[0] instanceof AppendEntriesRequestProto request) {
+                String follower = request.getServerRequest().getReplyId().toStringUtf8();
+                slow.compareAndSet(null, follower);
+                while (follower.equals(slow.get())) {
+                    LockSupport.park();
+                    if (Thread.currentThread().isInterrupted()) {
+                        throw new IllegalStateException("the sender is stopped");
+                    }
+                }
+            }
+            return true;
+        });
+        try (Trio trio = Trio.stopped(dir)) {
+            IntStream.range(0, 3).forEach(trio::start);
+            trio.define("early");
+            trio.stop(trio.leader());
+
+            trio.define("late");
+
+            assertThat(answered(() -> trio.any().get(History.PATH, History.class, Trio.PATIENCE)).entries())
+                    .extracting(History.Entry::subject)
+                    .contains("early", "late");
+        }
+    }
+
+    /** The hold point is the whole process's, so it spares other tests' controllers. */
+    private boolean isOurs(Object raftId) {
+        return Files.exists(dir.resolve(RaftIds.nameOf(raftId.toString()) + "/runs/" + raftId));
+    }
+
+    private AtomicBoolean failAJoinersSender() {
         AtomicBoolean failed = new AtomicBoolean();
         CodeInjectionForTesting.put(SENDING, (leader, _, args) -> {
             if (args[0] instanceof AppendEntriesRequestProto request
                     && request.getInitializing()
-                    && isOf(trio, leader)
+                    && isOurs(leader)
                     && failed.compareAndSet(false, true)) {
                 throw new IllegalStateException("the sender fails");
             }
