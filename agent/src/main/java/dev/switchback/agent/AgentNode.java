@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.agent.index.IndexRehearsal;
 import dev.switchback.agent.traffic.Payloads;
 import dev.switchback.agent.traffic.RouterChannel;
@@ -98,7 +99,8 @@ public final class AgentNode implements AutoCloseable {
                 .handler(context -> payloads.replyToSearch(
                         context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
         router.get(LiveSecrets.PATH).handler(server.blocking(_ -> link.liveSecrets()));
-        answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
+        router.get(KnownLayouts.PATH).handler(server.blocking(_ -> shards.layouts()));
+answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
         answer(router, Checkup.OfStores.PATH, Checkup.OfStores.class, new StoreCheckup(driver, search)::run);
         answer(router, Inspection.OfDataset.PATH, Inspection.OfDataset.class, driver::inspect);
         answer(router, Inspection.OfPlan.PATH, Inspection.OfPlan.class, driver::rehearse);

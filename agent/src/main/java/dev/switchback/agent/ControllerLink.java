@@ -46,6 +46,7 @@ final class ControllerLink implements AutoCloseable {
     private volatile long leaderHeardNanos = System.nanoTime();
     private volatile Orders held = new Orders(0, List.of(), List.of());
     private final LastKnown<Orders> lastKnown;
+private final Optional<Orders> ofLastRun;
     private boolean answered;
     private boolean connected = true;
 
@@ -55,7 +56,8 @@ final class ControllerLink implements AutoCloseable {
         this.shards = shards;
         this.news = news;
         this.lastKnown = new LastKnown<>(config, Orders.class);
-        this.trials = new Trials(shards::reaches);
+        this.ofLastRun = lastKnown.read();
+this.trials = new Trials(shards::reaches);
     }
 
     /** Whether the controllers answer and, if these orders are for an adoption, their log still has it. */
@@ -118,13 +120,20 @@ final class ControllerLink implements AutoCloseable {
     private void watch(ApiClient controller) throws InterruptedException {
         try {
             Orders offered = controller.post(AgentCall.WATCH, call(), Orders.class, WATCH_TIMEOUT);
-            accept(HeldAddresses.before(offered, held)
+            accept(HeldAddresses.before(offered, knownBefore(offered))
                     .map(addresses -> controller.post(HeldAddresses.PATH, addresses, Orders.class, WATCH_TIMEOUT))
                     .orElse(offered));
         } catch (ProblemException e) {
             noteFailure(e);
             Thread.sleep(AgentReport.INTERVAL);
         }
+    }
+
+    /** Orders of the last run that share no dataset with these may be another cluster's. */
+    private synchronized Orders knownBefore(Orders offered) {
+        return ofLastRun
+                .filter(last -> !answered && last.datasets().stream().anyMatch(ours -> offered.datasets().stream().anyMatch(theirs -> theirs.name().equals(ours.name()))))
+                .orElse(held);
     }
 
     private synchronized AgentCall call() {

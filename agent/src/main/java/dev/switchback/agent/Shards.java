@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.Ends;
@@ -155,6 +156,10 @@ final class Shards implements AutoCloseable {
     /** An agent that could serve nothing of some store stops a rolling upgrade, while the earlier ones still can. */
     boolean isReady() {
         return hasOrders() && mayConnect;
+    }
+
+    KnownLayouts layouts() {
+        return KnownLayouts.of(held().values().stream().map(Held::orders).toList());
     }
 
     Hops hops() {

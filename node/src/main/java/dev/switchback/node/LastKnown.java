@@ -1,5 +1,7 @@
 package dev.switchback.node;
 
+import java.util.List;
+import java.nio.channels.FileChannel;
 import dev.switchback.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +31,11 @@ public final class LastKnown<T> {
     private boolean recalled;
 
     public LastKnown(NodeConfig config, Class<T> type) {
-        this.file = config.data() == null ? null : config.data().resolve(config.name() + ".json");
+        this(config, ".json", type);
+    }
+
+    public LastKnown(NodeConfig config, String suffix, Class<T> type) {
+        this.file = config.data() == null ? null : config.data().resolve(config.name() + suffix);
         this.type = type;
     }
 
@@ -39,11 +45,14 @@ public final class LastKnown<T> {
             return Optional.empty();
         }
         recalled = true;
-        try {
-            if (Files.exists(file)) {
-                T known = Json.read(Files.readAllBytes(file), type);
-                LOG.warn("no controller answers, so this node goes by {}", file);
-                return Optional.of(known);
+        Optional<T> known = read();
+        known.ifPresent(_ -> LOG.warn("no controller answers, so this node goes by {}", file));
+        return known;
+    }
+
+    /** For telling recovered controllers what they have forgotten. */
+    public synchronized Optional<T> read() {
+        try { if (file != null && Files.exists(file)) { return Optional.of(Json.read(Files.readAllBytes(file), type));
             }
         } catch (IOException | RuntimeException unreadable) {
             LOG.warn("{} cannot be read: {}", file, unreadable.toString());
@@ -55,6 +64,22 @@ public final class LastKnown<T> {
     public void keep(T latest) {
         if (file != null && unwritten.getAndSet(latest) == null) {
             Thread.startVirtualThread(this::flush);
+        }
+    }
+
+    /** Returns once it would outlast a loss of power. */
+    public synchronized void keepDurably(T latest) {
+        unwritten.set(latest);
+        flush();
+        if (file == null || !Files.exists(file)) {
+            return;
+        }
+        for (Path written : List.of(file, file.resolveSibling("."))) {
+            try (FileChannel channel = FileChannel.open(written)) {
+                channel.force(true);
+            } catch (IOException failure) {
+                LOG.warn("{} cannot be synced: {}", written, failure.toString());
+            }
         }
     }
 

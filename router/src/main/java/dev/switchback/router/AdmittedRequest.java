@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import io.vertx.core.Vertx;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
@@ -92,7 +93,7 @@ final class AdmittedRequest {
         String after = request.getParam("after", "");
         Cursor start = Cursor.parse(after, target.dataset(), routes.of(target.dataset()));
         Listing listing = new Listing(forwarder, share, start, request.getParam("limit", ""));
-        return listing.fill()
+        return onceNamed(listing.fill())
                 .map(page -> {
                     name(listing.routesUsed());
                     return json(page);
@@ -150,7 +151,7 @@ final class AdmittedRequest {
                     List.of(route),
                     new DataRequest(target.dataset(), slice.shard(), operations, route.authority()));
         });
-        return forwarder.forward(call, share).transform(outcome -> {
+        return onceNamed(forwarder.forward(call, share)).transform(outcome -> {
             if (outcome.succeeded()) {
                 name(outcome.result().routes().getFirst());
                 return Future.succeededFuture(outcome.result().results());
@@ -162,8 +163,15 @@ final class AdmittedRequest {
         });
     }
 
+    private <T> Future<T> onceNamed(Future<T> answer) {
+        return answer.transform(_ -> routes.names()
+                .awaited(target.dataset())
+                .map(named -> Future.fromCompletionStage(named, Vertx.currentContext()).transform(_ -> answer))
+                .orElse(answer));
+    }
+
     private void name(Route route) {
-        name(route.epoch(), routes.layoutName(target.dataset(), route.authority()));
+        name(route.epoch(), routes.names().of(target.dataset(), route.authority()));
     }
 
     /** A page can span slices with different routes, as it does during a canary. */
@@ -171,7 +179,7 @@ final class AdmittedRequest {
         name(
                 used.stream().map(Route::epoch).reduce(Epoch.NONE, Epoch::max),
                 used.stream()
-                        .map(route -> routes.layoutName(target.dataset(), route.authority()))
+                        .map(route -> routes.names().of(target.dataset(), route.authority()))
                         .distinct()
                         .collect(Collectors.joining(", ")));
     }

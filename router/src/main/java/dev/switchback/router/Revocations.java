@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import java.util.concurrent.CompletableFuture;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.routing.LiveSecrets;
@@ -28,22 +29,27 @@ final class Revocations {
     }
 
     /** Returns at once, and asks one agent a second at most. */
-    void askAnAgent() {
+    void askAnAgent(Runnable ifOneHasEnded) {
         List<String> agents = routes.agents();
         if (!agents.isEmpty() && !routes.keyring().live().isEmpty() && idle.tryAcquire()) {
             URI agent = URI.create(agents.get(Math.floorMod(turn++, agents.size())));
-            Thread.startVirtualThread(() -> ask(agent));
+            Thread.startVirtualThread(() -> {
+try { if (ask(agent)) { ifOneHasEnded.run(); } } finally { LockSupport.parkNanos(INTERVAL.toNanos()); idle.release(); }
+}); } }
+
+    /** Before a router serves by the table of its last run, since which any token may have been revoked. */
+    void askEveryAgent() {
+        if (!routes.keyring().live().isEmpty()) {
+            routes.agents().stream()
+                    .map(agent -> CompletableFuture.supplyAsync(() -> ask(URI.create(agent)), Thread::startVirtualThread))
+                    .toList()
+                    .forEach(CompletableFuture::join);
         }
     }
 
-    private void ask(URI agent) {
-        try {
-            routes.keepOnly(config.client(List.of(agent)).get(LiveSecrets.PATH, LiveSecrets.class, ANSWER_WAIT));
+    private boolean ask(URI agent) { try { return routes.keepOnly(config.client(List.of(agent)).get(LiveSecrets.PATH, LiveSecrets.class, ANSWER_WAIT));
         } catch (ProblemException failed) {
             LOG.debug("{} could not say which tokens work", agent, failed);
-        } finally {
-            LockSupport.parkNanos(INTERVAL.toNanos());
-            idle.release();
-        }
+return false; }
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.access.Token;
 import dev.switchback.node.LastKnown;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
@@ -41,16 +42,24 @@ final class RollMembership {
     private final Routes routes;
     private final Revocations revocations;
     private final LastKnown<RoutingTable> lastKnown;
+
+    /** Unlike the table it outlasts leaving the roll, since it only ever takes rights away. */
+    private final LastKnown<HeldTokens> lastTokens;
+
     private final AtomicReference<Standing> standing = new AtomicReference<>(Standing.JOINING);
     private final Thread watcher = Thread.ofPlatform().name("roll").daemon().unstarted(this::follow);
     private final List<URI> controllerOrder;
     private ApiClient controllers;
     private boolean retired;
+private HeldTokens savedPast = HeldTokens.NONE;
+private List<Token> savedTokens = List.of();
 
     RollMembership(NodeConfig config, Routes routes) {
         this.config = config;
         this.routes = routes;
         this.revocations = new Revocations(config, routes);
+this.lastTokens = new LastKnown<>(config, ".tokens.json", HeldTokens.class);
+lastTokens.read().ifPresent(routes::recall);
         this.lastKnown = new LastKnown<>(config, RoutingTable.class);
         this.controllerOrder = new ArrayList<>(config.controllers());
         // Any controller serves watches, so the routers spread over them.
@@ -85,7 +94,7 @@ final class RollMembership {
     void leave() throws InterruptedException {
         watcher.join();
         // Nothing waits for a router that is off the roll, so it must join before it serves again.
-        lastKnown.forget();
+        forgetTable();
         boolean stillOnRoll = !retired && routes.revision() > 0;
         // A router that never got a table has already tried the controllers for as long as it ran.
         long deadline = System.nanoTime() + (routes.revision() == 0 ? 0 : LEAVE_PATIENCE.toNanos());
@@ -130,7 +139,7 @@ final class RollMembership {
                         && known.problem().status() == 410
                         && standing.compareAndSet(Standing.ON_ROLL, Standing.RETIRED)) {
                     retired = true;
-                    lastKnown.forget();
+                    forgetTable();
                     LOG.warn("{} was retired, and serves nothing more", config.name());
                 } else if (!failure.equals(lastFailure) && standing.get() != Standing.STOPPING) {
                     LOG.warn("out of touch with the controllers: {}", failed.getMessage());
@@ -139,7 +148,7 @@ final class RollMembership {
                 if (standing.get() == Standing.JOINING && !isRefusal(failed)) {
                     lastKnown.recall().ifPresent(this::serveBy);
                 }
-                revocations.askAnAgent();
+                revocations.askAnAgent(this::saveWhileServing);
                 turnToNextController();
             }
         }
@@ -151,14 +160,46 @@ final class RollMembership {
 
     private void serveBy(RoutingTable recalled) {
         routes.offer(recalled);
+        revocations.askEveryAgent();
+        save();
         standing.compareAndSet(Standing.JOINING, Standing.RECALLING);
+    }
+
+    /** The next call confirms a revocation, so no restart may bring that token back. Other changes wait for no disk. */
+    private synchronized void save() {
+        RoutingTable table = routes.table().brief();
+        if (table.tokens().equals(savedTokens) && routes.heldTokens().equals(savedPast)) {
+            lastKnown.keep(table);
+            return;
+        }
+        savedTokens = table.tokens();
+        savedPast = routes.heldTokens();
+        lastKnown.keepDurably(table);
+        lastTokens.keepDurably(savedPast);
+    }
+
+    private synchronized void saveWhileServing() {
+        if (isServing()) {
+            save();
+        }
+    }
+
+    private synchronized void forgetTable() {
+        lastKnown.forget();
+    }
+
+    private RoutingTable afterTellingTokens(RoutingTable offered) {
+        return routes.heldTokens()
+                .toTellBefore(offered)
+                .map(held -> controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
+                .orElse(offered);
     }
 
     /** A recalled table confirms nothing, and gives way to any answer, since it may be another cluster's. */
     private void join() {
         RouterCall call = new RouterCall(config.name(), config.listen().toString(), Map.of(), 0, true);
-        routes.replace(controllers.post(RouterCall.JOIN, call, RoutingTable.class, CALL_TIMEOUT));
-        lastKnown.keep(routes.table().brief());
+        routes.replace(afterTellingTokens(controllers.post(RouterCall.JOIN, call, RoutingTable.class, CALL_TIMEOUT)));
+save();
         if (standing.compareAndSet(Standing.JOINING, Standing.ON_ROLL)
                 || standing.compareAndSet(Standing.RECALLING, Standing.ON_ROLL)) {
             LOG.info("{} is on the roll", config);
@@ -168,11 +209,9 @@ final class RollMembership {
     private void watch() {
         RouterCall call = call();
         RoutingTable table = controllers.post(RouterCall.WATCH, call, RoutingTable.class, WATCH_TIMEOUT);
-        routes.offer(routes.tokensToTellBefore(table)
-                .map(held -> controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
-                .orElse(table));
-        if (routes.revision() > call.revision()) {
-            lastKnown.keep(routes.table().brief());
+        if (table.revision() > call.revision()) {
+routes.offer(afterTellingTokens(table));
+save();
         }
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()

@@ -46,7 +46,7 @@ public final class RouterNode implements AutoCloseable {
     }
 
     static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql, Limits limits) {
-        Routes routes = new Routes();
+        Routes routes = new Routes(LayoutNames.askingAgents(config));
         RollMembership roll = new RollMembership(config, routes);
         Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());
         NodeServer server = new NodeServer(config, EVENT_LOOPS);

@@ -1,5 +1,7 @@
 package dev.switchback.router;
 
+import java.util.concurrent.CompletableFuture;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
@@ -28,6 +30,12 @@ final class Routes {
     private HeldTokens tokens = HeldTokens.NONE;
     private volatile boolean aheadOfControllers;
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+
+    private final LayoutNames names;
+
+    Routes() { this(new LayoutNames(_ -> CompletableFuture.completedFuture(new KnownLayouts(Map.of())))); }
+
+    Routes(LayoutNames names) { this.names = names; }
 
     RoutingTable table() {
         return table;
@@ -80,18 +88,12 @@ final class Routes {
         return Optional.ofNullable(table.services().get(name));
     }
 
-    /** The id stands in for the name of a layout that only a store has told us of. */
-    String layoutName(String dataset, LayoutId layout) {
-        DatasetRoutes routes = table.datasets().get(dataset);
-        return Optional.ofNullable(routes)
-                .flatMap(known -> known.layout(layout))
-                .map(LayoutName::name)
-                .orElseGet(layout::toString);
-    }
+    LayoutNames names() { return names; }
 
-    synchronized Optional<HeldTokens> tokensToTellBefore(RoutingTable offered) {
-        return tokens.toTellBefore(offered).filter(_ -> offered.revision() > table.revision());
-    }
+    synchronized HeldTokens heldTokens() {
+return tokens; }
+
+synchronized void recall(HeldTokens ofLastRun) { tokens = ofLastRun; }
 
     /**
      * Takes a later revision whole. Forgetting a learned route costs one more rejection, whereas keeping it could carry
@@ -106,16 +108,21 @@ final class Routes {
     synchronized void replace(RoutingTable offered) {
         keyring = new Keyring(offered.tokens());
         tokens = tokens.with(offered);
+offered.datasets().forEach((dataset, routes) -> names.note(dataset, routes.layouts()));
         table = offered.whole();
         aheadOfControllers = false;
         watchers.forEach(Runnable::run);
     }
 
     /** It only takes away: what a restore of the controllers has revived, they must hear of from this router first. */
-    synchronized void keepOnly(LiveSecrets live) {
-        if (live.revision() >= table.revision()) {
-            keyring = keyring.keepingOnly(live.hashes());
+    synchronized boolean keepOnly(LiveSecrets live) {
+        RoutingTable kept = table.withOnlySecrets(live.hashes());
+        if (live.revision() < table.revision() || kept.tokens().equals(table.tokens())) {
+            return false;
         }
+        table = kept;
+        keyring = new Keyring(kept.tokens());
+        return true;
     }
 
     List<String> agents() {
@@ -144,7 +151,8 @@ final class Routes {
         if (merged.equals(held.routes())) {
             return;
         }
-        List<ShardRoutes> shards = new ArrayList<>(routes.shards());
+        merged.stream().map(Route::authority).distinct().forEach(layout -> names.askIfUnknown(dataset, layout, held.agents()));
+List<ShardRoutes> shards = new ArrayList<>(routes.shards());
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, routes.with(shards));

@@ -1,5 +1,7 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.routing.KnownLayouts;
+import java.util.Map;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.Version;
@@ -32,7 +34,8 @@ final class FakeAgent extends FakeServer {
     volatile Function<DataRequest, DataReply> usual = FakeAgent::echo;
     volatile Function<ListRequest, DataReply> lists = _ -> new DataReply.Served(List.of());
     volatile LiveSecrets secrets = new LiveSecrets(0, Set.of());
-    volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
+    volatile KnownLayouts layouts = new KnownLayouts(Map.of());
+volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
 
     void willAnswer(Object... replies) {
         for (Object reply : replies) {
@@ -63,7 +66,8 @@ final class FakeAgent extends FakeServer {
             reply(request, secrets);
             return;
         }
-        if (request.version() != HttpVersion.HTTP_2) {
+        if (request.path().equals(KnownLayouts.PATH)) { reply(request, layouts); return; }
+if (request.version() != HttpVersion.HTTP_2) {
             reply(request, Problem.of(400, "bad_request", "routers speak HTTP/2"));
             return;
         }

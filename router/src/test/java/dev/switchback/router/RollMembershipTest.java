@@ -1,5 +1,13 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
+import dev.switchback.protocol.routing.DatasetRoutes;
+import dev.switchback.protocol.routing.KnownLayouts;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Json;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
@@ -106,6 +114,48 @@ class RollMembershipTest extends RouterFixture {
         await(() -> statusWith("sbt_ann") == 401);
         assertThat(statusWith("sbt_bob")).isEqualTo(200);
         refuse(null);
+    }
+
+    @Test
+    void aRouterThatRestartsOutOfTouchNeverTakesATokenThatWasRevokedMeanwhile(@TempDir Path data) throws IOException {
+        Token ann = new Token("ann", List.of(Role.APPLICATION), List.of(new Token.Secret(Token.hashOf("sbt_ann"), null)));
+        Files.write(data.resolve("router-0.json"), Json.bytes(new RoutingTable(2, controller.table.datasets(), Map.of(), Map.of(), List.of(ann), Map.of(), null)));
+        refuse(Problem.of(503, "no_leader", "it is cut off"));
+        spareAgent.secrets = new LiveSecrets(3, Set.of());
+
+        launch(patient(), data);
+        await(() -> get("/readyz").statusCode() == 200);
+
+        assertThat(statusWith("sbt_ann")).isEqualTo(401);
+        assertThat(data.resolve("router-0.json")).content().doesNotContain(Token.hashOf("sbt_ann"));
+        refuse(null);
+    }
+
+    @Test
+    void aRouterThatIsCutOffLearnsALayoutsNameFromAnAgent() throws IOException {
+        start(patient());
+        LayoutId unheardOf = new LayoutId(8);
+        spareAgent.layouts = new KnownLayouts(Map.of("people", List.of(new LayoutName(unheardOf, "widen", "main"))));
+        agent.willAnswer(new DataReply.Stale(routes(9, unheardOf)));
+
+        assertThat(header(put(KEY), "Switchback-Layout")).isEqualTo("widen");
+    }
+
+    @Test
+    void aLayoutThatHasGoneSinceItAnsweredKeepsItsName() throws IOException {
+        start(patient());
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
+        held.join();
+        DatasetRoutes later = table(2, 4, SPLIT).datasets().get("people");
+        DatasetRoutes contracted = new DatasetRoutes(later.epoch(), later.slicing(), later.layouts().subList(1, 2), later.shards(), later.shapedAt());
+        controller.table = new RoutingTable(2, Map.of("people", contracted), Map.of(), Map.of());
+        otherController.table = controller.table;
+        await(() -> hasConfirmed(controller, 4) || hasConfirmed(otherController, 4));
+
+        FakeServer.reply(held.join(), FakeAgent.echo(agent.requests.getFirst()));
+
+        assertThat(header(write.join(), "Switchback-Layout")).isEqualTo("original");
     }
 
     private int statusWith(String secret) {

@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.node.NodeConfig;
@@ -84,11 +85,15 @@ abstract class RouterFixture {
     }
 
     void launch(Limits limits) throws IOException {
+launch(limits, null);
+}
+
+void launch(Limits limits, Path data) throws IOException {
         try (ServerSocket free = new ServerSocket(0)) {
             url = URI.create("http://127.0.0.1:" + free.getLocalPort());
         }
         List<URI> controllers = List.of(URI.create(controller.url()), URI.create(otherController.url()));
-        router = RouterNode.start(new NodeConfig("router-0", url, controllers, FakeServer.TOKEN), null, limits);
+        router = RouterNode.start(new NodeConfig("router-0", url, controllers, FakeServer.TOKEN, null, null, data), null, limits);
     }
 
     void start(Limits limits) throws IOException {

@@ -29,6 +29,7 @@ public final class Access implements Handler<RoutingContext> {
     private final NodeServer server;
     private final Replica replica;
     private final Quorum quorum;
+private final TokenShares shares = new TokenShares();
 
     /** {@code token} is absent for the cluster's own token. */
     private record Caller(@Nullable Token token) {}
@@ -49,7 +50,8 @@ public final class Access implements Handler<RoutingContext> {
         if (!secret.startsWith(Token.SECRET_PREFIX)) {
             throw Door.unauthorized();
         }
-        server.beforeTheBody(context, () -> {
+        shares.take(Token.hashOf(secret), context);
+server.beforeTheBody(context, () -> {
             Token token = find(secret);
             Door.require(token, roleFor(context, token));
             context.put(CALLER, new Caller(token));

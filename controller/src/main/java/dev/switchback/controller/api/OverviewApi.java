@@ -1,5 +1,6 @@
 package dev.switchback.controller.api;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.controller.decide.Quorum;
 import dev.switchback.controller.observe.Observer;
 import dev.switchback.controller.observe.Timelines;
@@ -48,7 +49,13 @@ public record OverviewApi(
     public void mount(Router router) {
         router.get(Overview.PATH)
                 .handler(server.blocking(
-                        context -> overview(context.request().getParam("name"), Access.rolesOf(context))));
+                        context -> {
+                    if (!Access.isOwner(context) && !quorum.followsLeader()) {
+                        throw new ProblemException(503, "no_leader", membership.latest().self().name()
+                                + " follows no leader, so it cannot tell whether this token has been revoked, and answers only the cluster's own");
+                    }
+                    return overview(context.request().getParam("name"), Access.rolesOf(context));
+                }));
     }
 
     private Overview overview(@Nullable String name, List<Role> roles) {

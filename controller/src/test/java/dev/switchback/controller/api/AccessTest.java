@@ -1,5 +1,10 @@
 package dev.switchback.controller.api;
 
+import java.io.IOException;
+import dev.switchback.protocol.operator.Overview;
+import java.nio.charset.StandardCharsets;
+import java.net.Socket;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.controller.Trio;
@@ -19,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AccessTest {
     @Test
-    void aNamedTokensBodyIsReadOnlyAsFarAsItsRoleNeeds(@TempDir Path dir) {
+    void aNamedTokenGetsNoMoreThanItsRoleItsShareAndTheLogAllow(@TempDir Path dir) throws IOException {
         try (Trio trio = new Trio(dir);
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
@@ -44,19 +49,32 @@ class AccessTest {
             // Over the limit for a body, so it would be refused if it were kept.
             assertThat(status(http, trio, Role.VIEWER, "GET", ClusterStatus.PATH, "x".repeat(9 << 20)))
                     .isEqualTo(200);
-        }
-    }
+
+            URI first = trio.urls().getFirst();
+            try (Socket slow = new Socket(first.getHost(), first.getPort())) {
+                slow.getOutputStream().write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                        .formatted(CommandRequest.PATH, secretOf(Role.OPERATOR), 8 << 20).getBytes(StandardCharsets.UTF_8));
+                Trio.eventually(() -> statusOnce(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, " ".repeat(8 << 20)), status -> status == 503);
+                assertThat(status(http, trio, Role.VIEWER, "GET", Overview.PATH, "")).isEqualTo(200);
+            }
+            assertThat(status(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, "x".repeat(8 << 20))).isEqualTo(400);
+
+            trio.stop(1);
+            trio.stop(2);
+            Trio.eventually(() -> trio.only(0).get(Overview.PATH, Overview.class, Trio.PATIENCE), seen -> !seen.inTouch());
+            assertThat(statusOnce(http, trio, Role.VIEWER, "GET", Overview.PATH, "")).isEqualTo(503);
+        } }
 
     private static int status(HttpClient http, Trio trio, Role role, String method, String path, String body) {
+        return Trio.eventually(() -> statusOnce(http, trio, role, method, path, body), status -> status != 503 && status != 401);
+    }
+
+    private static int statusOnce(HttpClient http, Trio trio, Role role, String method, String path, String body) {
         HttpRequest request = HttpRequest.newBuilder(trio.urls().getFirst().resolve(path))
                 .header("Authorization", "Bearer " + secretOf(role))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return Trio.eventually(
-                () -> http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                        .join()
-                        .statusCode(),
-                status -> status != 503 && status != 401);
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
     }
 
     private static String secretOf(Role role) {

@@ -155,8 +155,9 @@ class ControllersIT extends OperationsScenario {
         expectPayInBothStores(ANN, "2");
     }
 
-    @Test
-    void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken(boolean restarting) {
         String secret = operator.run("tokens", "add", migration, "--role", "application,viewer")
                 .output()
                 .replaceFirst("(?s).*(sbt_\\w+).*", "$1");
@@ -175,6 +176,9 @@ class ControllersIT extends OperationsScenario {
                 () -> Cluster.output(List.of("cat", log.toString())).matches("(?s).*(never heard of|was retired).*"));
         records.put(ANN, employee(history(1))).expect(201);
 
+        if (restarting) {
+            cluster.kill("router-0", "router-1");
+        }
         restoreControllers(backup);
         await(
                 "the token is revoked again",

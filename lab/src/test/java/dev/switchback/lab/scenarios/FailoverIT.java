@@ -1,5 +1,6 @@
 package dev.switchback.lab.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
@@ -71,8 +72,9 @@ class FailoverIT extends OperationsScenario {
         cluster.restartWhatIsDown();
     }
 
-    @Test
-    void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary(boolean agentsRestart) {
         putUntilAcknowledged(ANN, 1);
         cluster.kill(SPARE);
         Standby standby = Standby.cutOffFrom(cluster, SPARE, SHARD);
@@ -84,7 +86,8 @@ class FailoverIT extends OperationsScenario {
         operator.run("readdress", SHARD, url(address("spare")));
         putUntilAcknowledged(ANN, 2);
 
-        restoreControllers(backup);
+        if (agentsRestart) { cluster.kill("agent-0", "agent-1"); }
+restoreControllers(backup);
 
         await("the state is reconciled", () -> operator.run("history").output().contains("reconciled"));
         assertThat(firstAnswer(() -> records.get(ANN)).expect(200).json().findValuesAsString("gross"))

@@ -26,12 +26,7 @@ public final class Keyring {
         return byHash.keySet().stream().filter(hash -> holding(hash) != null).collect(Collectors.toSet());
     }
 
-    public Keyring keepingOnly(Set<String> hashes) {
-        Keyring kept = new Keyring(List.of());
-        kept.byHash.putAll(byHash);
-        kept.byHash.keySet().retainAll(hashes);
-        return kept;
-    }
+    
 
     public @Nullable Token find(String secret) {
         return holding(Token.hashOf(secret));

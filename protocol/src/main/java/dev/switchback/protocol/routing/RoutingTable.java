@@ -1,5 +1,6 @@
 package dev.switchback.protocol.routing;
 
+import java.util.Set;
 import dev.switchback.protocol.Past;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.access.Token;
@@ -69,5 +70,12 @@ public record RoutingTable(
 
     public RoutingTable with(Past known) {
         return new RoutingTable(revision, datasets, services, indexes, tokens, stores, known);
+    }
+
+    public RoutingTable withOnlySecrets(Set<String> hashes) {
+        List<Token> left = tokens.stream()
+                .map(token -> new Token(token.name(), token.roles(), token.secrets().stream().filter(secret -> hashes.contains(secret.hash())).toList()))
+                .toList();
+        return new RoutingTable(revision, datasets, services, indexes, left, stores, changes);
     }
 }
