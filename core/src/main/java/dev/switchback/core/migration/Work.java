@@ -31,6 +31,7 @@ public final class Work {
     private final Subject subject;
     private final Dataset dataset;
     private final Progress progress;
+private @Nullable Boolean lostSight;
 
     /** Why a move can get no further unaided, and the command that leads on, if there is one. */
     public record Stall(List<Blocker> blockers, @Nullable Next next) {}
@@ -89,7 +90,12 @@ if (isPastRollback()) {
                 || (ending != null && ending.leftovers() != null && ending.leftovers().contracted());
     }
 
-    private Blocker withoutRollback(Blocker delay) {
+    /** Agents and gates advise a way back without knowing whether it is open. */
+    public Blocker withAdviceThatWorks(Blocker delay) {
+        if (delay.code().equals(Blocker.MIRROR_UNAVAILABLE) && dataset.moving() && !isPastRollback() && hasLostSight()) {
+            // A detach would wait for the old server, and then leave one copy though both stores may be back.
+            return Blocker.of(delay.code(), delay.message(), "bring both stores back, with an agent");
+        }
         return delay.code().equals("held_up") && isPastRollback()
                 ? Blocker.of(delay.code(), delay.message(), "let them end, or end them with pg_terminate_backend")
                 : delay;
@@ -160,11 +166,9 @@ if (isPastRollback()) {
     }
 
     /** Whether some shard, in a move some old server, is not being looked at. Every way back needs those. */
-    public boolean hasLostSight() {
-        return dataset.shards().stream()
+    public boolean hasLostSight() { if (lostSight == null) { lostSight = dataset.shards().stream()
                 .flatMap(shard -> heard(shard).stream())
-                .anyMatch(heard -> !heard.recent() || heard.reach() == Progress.Reach.NONE);
-    }
+                .anyMatch(heard -> !heard.recent() || heard.reach() == Progress.Reach.NONE); } return lostSight; }
 
     /** An index's round reads only what was written since the last, and yet vouches for all once it has ended. */
     public long verifiedRecords() {
@@ -277,7 +281,7 @@ if (isPastRollback()) {
                     : List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
         }
         return Stream.concat(
-                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).map(this::withoutRollback).stream(),
+                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).map(this::withAdviceThatWorks).stream(),
                         recent.map(ShardProgress::slowed).map(reason -> Blocker.of("slowed", reason, "")).stream())
                 .toList();
     }

@@ -37,13 +37,6 @@ record Advice(State state, Instant now) {
                 .toList();
     }
 
-    /** With the old server away too, a detach would wait for that, and then leave one copy though both stores may be back. */
-    static Blocker withoutDetach(Blocker blocker) {
-        return blocker.code().equals(Blocker.MIRROR_UNAVAILABLE)
-                ? Blocker.of(blocker.code(), blocker.message(), "bring both stores back, with an agent")
-                : blocker;
-    }
-
     /** So that what is shown cannot differ from what the command does. */
     Outcome dryRun(Command command) {
         CommandRequest request = new CommandRequest("status", Draft.CONTROLLER, true, command);

@@ -127,7 +127,7 @@ public final class Statuses {
             next = Next.detach(migration.name());
         }
         Gates.addOtherCodes(blockers, standing.blockers(state, now));
-        boolean unseen = work.hasLostSight();
+        
         return new MigrationStatus(
                 migration.name(),
                 dataset.name(),
@@ -148,9 +148,9 @@ public final class Statuses {
                 RouterGate.confirming(state, dataset),
                 migration.orders().throttle(),
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
-                blockers.stream().map(blocker -> unseen ? Advice.withoutDetach(blocker) : blocker).toList(),
+                blockers.stream().map(work::withAdviceThatWorks).toList(),
 FreezeGate.waiting(state, held, work.waiting()),
-unseen ? null : new Advice(state, now).vet(next, work.delays()),
+work.hasLostSight() ? null : new Advice(state, now).vet(next, work.delays()),
 standing.unwrappedWriters(),
                 Stream.concat(standing.notes(state).stream(), work.lostCommits().stream())
                         .toList(),
