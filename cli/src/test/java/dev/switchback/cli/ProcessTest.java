@@ -62,6 +62,23 @@ class ProcessTest extends CliFixture {
         }
     }
 
+    @Test
+    void serveWithItsFirstUrlKeepsAReaddress() throws Exception {
+        variables.clear();
+String first = "postgresql://app@127.0.0.1:" + freePort() + "/shop";
+        String folder = dir.resolve("served").toString();
+        for (String outcome : List.of("is now at", "is already at")) {
+            Process serve = launch("serve", first, "--dir", folder);
+            try {
+                assertThat(serve.inputReader().readLine()).startsWith("serving from");
+                Process readdress = launch("readdress", "main-0", first + "?sslmode=prefer", "--dir", folder);
+                assertThat(readdress.inputReader().readLine()).contains(outcome);
+            } finally {
+                serve.destroyForcibly().waitFor();
+            }
+        }
+    }
+
     private Process launch(String... args) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
