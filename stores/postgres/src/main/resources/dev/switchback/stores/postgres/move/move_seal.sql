@@ -261,7 +261,8 @@ BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL THEN
     RETURN;
   END IF;
-  IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass) AND ${code}.has_written() THEN
+  IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass)
+     AND NOT EXISTS (SELECT FROM ${move}.former_pass WHERE pass = _pass AND now() < begun_before) AND ${code}.has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   PERFORM ${code}.require_two_copies();
