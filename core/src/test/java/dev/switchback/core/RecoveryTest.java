@@ -294,4 +294,18 @@ for (State backup : List.of(State.EMPTY, scenario.state)) {
             assertThat(second.value()).isGreaterThan(first.value() + LostEpochs.STRIDE);
         }
     }
+
+    @Test
+    void anIndexWithAForgottenRebuildCanBeGivenUpAndItsDatasetGoesOn() {
+        IndexScenario world = IndexScenario.serving();
+        State backup = world.rules.state;
+        world.run(IndexScenario.start(IndexScenario.REBUILD)).settle();
+        restore(world.rules, backup).settle();
+        assertThat(world.settle().rules.refusal(new Command.ReleaseIndex(IndexScenario.INDEX, false))).containsExactly("log_behind");
+
+        world.run(new Command.ReleaseIndex(IndexScenario.INDEX, true)).settle();
+
+        assertThat(world.rules.state.search().indexes()).isEmpty();
+        assertThat(world.rules.settle().run(Scenario.RELEASE).settle().state.datasets()).isEmpty();
+    }
 }

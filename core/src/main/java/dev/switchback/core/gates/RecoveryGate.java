@@ -1,5 +1,6 @@
 package dev.switchback.core.gates;
 
+import java.util.stream.Stream;
 import dev.switchback.core.query.Recoveries;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Dataset;
@@ -53,7 +54,7 @@ public final class RecoveryGate {
                         Blocker.LOG_BEHIND,
                         "the store has been through a step of " + dataset.name()
                                 + " that the recovered controllers know nothing of, and is left as it is",
-                        "restore a backup that is as new as the store; see docs/controller-recovery.md"));
+                        "restore a backup that is as new as the store" + (indexes.isEmpty() ? "" : ", or give an index up: switchback release --detach INDEX") + "; see docs/controller-recovery.md"));
             }
             boolean seen = (facts != null || (shard.released() && !dataset.moving()) || isNotYetAdopted(dataset))
                     && indexes.stream().allMatch(index -> hasSeen(index, dataset.feederOf(shard)));
@@ -70,6 +71,18 @@ public final class RecoveryGate {
     private static boolean isNotYetAdopted(Dataset dataset) {
         return dataset.stage() == DatasetOrders.Stage.ADOPTING
                 && dataset.shards().stream().allMatch(shard -> shard.seen().facts() == null);
+    }
+
+    public static boolean explainsTables(Dataset dataset) {
+        return dataset.shards().stream().allMatch(shard -> Stream.ofNullable(shard.seen().facts()).allMatch(facts -> stageOf(dataset, shard, facts).isPresent()));
+    }
+
+    /** Whether a new store has become the dataset's own, which it does only once every link has contracted. */
+    public static boolean findsMoveEnded(Dataset dataset) {
+        return dataset.moving() && dataset.shards().stream()
+                .filter(ShardRecord::aheadOfLog)
+                .flatMap(link -> Stream.ofNullable(link.seen().facts()))
+                .anyMatch(facts -> facts.layout().equals(dataset.running().layoutId()));
     }
 
     /** What a store shows has become of the dataset's migration. */
@@ -110,14 +123,14 @@ public final class RecoveryGate {
     }
 
     static boolean hasSeen(Index index, int shard) {
-        return index.seen().get(shard).ordersEpoch().equals(index.epoch());
+        return index.releasing() || index.seen().get(shard).ordersEpoch().equals(index.epoch());
     }
 
     /** Whether the shard holds just the layouts that the state knows of, if it has been under lost orders. */
     static boolean explains(Index index, int shard) {
         IndexReport.Facts facts = index.seen().get(shard).facts();
         Set<LayoutId> held = facts.layouts().stream().map(MirrorFacts::layout).collect(Collectors.toSet());
-        return !facts.epoch().isAfter(index.epoch())
+        return index.releasing() || !facts.epoch().isAfter(index.epoch())
                 || held.equals(
                         index.staying().stream().map(work -> work.layout().id()).collect(Collectors.toSet()));
     }

@@ -1,5 +1,9 @@
 package dev.switchback.core.migration;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.core.gates.RecoveryGate;
+import dev.switchback.core.state.Leaving;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.LostEpochs;
 import dev.switchback.core.state.Event;
@@ -14,7 +18,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import java.util.stream.Stream;
 
-/** The part of a {@link Recovery} that is about a dataset's indexes. It follows a lost switch, and no other step. */
+/** The part of a {@link Recovery} that is about a dataset's indexes. It follows a lost switch. After any other step the index can be given up. */
 final class IndexRecovery {
     private IndexRecovery() {}
 
@@ -49,6 +53,25 @@ final class IndexRecovery {
             }
             draft.emit(new Event.IndexSet(next));
         });
+    }
+
+    /** Whether the dataset has halted at something that no further look can explain. */
+    static boolean isHalted(State state, Dataset dataset) {
+        return RecoveryGate.blockers(state, dataset).stream()
+                .anyMatch(blocker -> blocker.code().equals(Blocker.LOG_BEHIND) || RecoveryGate.findsMoveEnded(dataset));
+    }
+
+    /** The shards stop feeding whatever layouts they hold. Nobody knows which of those serves, so the store is left as it is. */
+    static Epoch giveUp(Draft draft, Index index) {
+        Stream<Leaving> left = index.layouts().map(layout -> new Leaving(layout, null, true, false, Leaving.Step.UNATTACHED));
+        Index emptied = (index.migration() == null ? index : IndexSteps.end(draft, index, false)).withOwn(null).withLeaving(left);
+        draft.emit(new Event.IndexSet(emptied));
+        Dataset dataset = draft.state().dataset(index.dataset());
+        if (!Recovery.reconcile(draft, dataset.name()) && dataset.migration() == null && !RecoveryGate.explainsTables(dataset)) {
+            Recovery.endForRelease(draft, dataset);
+            IndexSteps.unattach(draft, emptied);
+        }
+        return draft.state().dataset(dataset.name()).epoch();
     }
 
     private static Stream<Epoch> epochsOf(IndexReport.Facts facts) {

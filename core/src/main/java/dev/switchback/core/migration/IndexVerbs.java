@@ -40,10 +40,10 @@ public final class IndexVerbs {
             }
             return Outcome.alreadySo("index " + name + " is already released", Epoch.NONE);
         }
-        if (index.migration() != null) {
-            throw migrating(index);
-        }
         String left = "; what it has in store " + index.store() + " is left as it is";
+if (detach && IndexRecovery.isHalted(draft.state(), draft.state().dataset(index.dataset()))) {
+return Outcome.changed("releasing index " + name + left, IndexRecovery.giveUp(draft, index)); }
+if (index.migration() != null) { throw migrating(index); }
         IndexOrders.Attached own = index.own();
         if (own == null) {
             Index next = detach ? index.withLeaving(index.leaving().stream().map(Leaving::unawaited)) : index;

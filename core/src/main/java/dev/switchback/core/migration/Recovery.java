@@ -154,6 +154,10 @@ public final class Recovery {
         IndexRecovery.follow(draft, name, epoch);
         IndexSteps.afterContract(draft, name, epoch);
         draft.audit(Draft.CONTROLLER, "reconciled", name, epoch, detail);
+        if (RecoveryGate.findsMoveEnded(dataset) && draft.state().dataset(name).isIn(Stage.CONTRACTING)) {
+            // No link is left that could report the contract again.
+            Moves.end(draft, draft.state().dataset(name), true);
+        }
         return true;
     }
 

@@ -124,15 +124,9 @@ class ControllersIT extends OperationsScenario {
         assertThat(refused("contract", "--yes").codes()).contains("not_approved");
         load.checkpoint(Layouts.BOTH);
 
-        if (!move) {
-            finish();
-            lost = status().epoch();
-            restoreControllers(backup);
-            assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost);
-            refused("rollback");
-        }
+        finish(); lost = status().epoch(); restoreControllers(backup); assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost); refused("rollback");
         letWritesThrough();
-        assertThat(load.check(move ? Layouts.BOTH : Layouts.NEW)).isEmpty();
+        assertThat(load.check(Layouts.NEW)).isEmpty();
     }
 
     @Test

@@ -37,8 +37,11 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
         return new MemoryShard(server, shardIndex, committer);
     }
 
+    /** The simulated controllers forget nothing, so no link outlives its move for long. */
     @Override
-    public Fences fences() {
+    public Optional<Epoch> epochSinceTheEnd() { return Optional.empty(); }
+
+    @Override public Fences fences() {
         return new MemoryFences(this);
     }
 

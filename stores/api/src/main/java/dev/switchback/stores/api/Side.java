@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.List;
@@ -12,6 +13,9 @@ public interface Side {
 
     /** The server as a whole. */
     Shard shard();
+
+    /** The epoch of a new store that has left the move, and holds its layout as an ordinary shard. It changes nothing. */
+    Optional<Epoch> epochSinceTheEnd();
 
     Fences fences();
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Contents;
@@ -70,7 +71,17 @@ public record PostgresSide(
     }
 
     @Override
-    public Fences fences() {
+    public Optional<Epoch> epochSinceTheEnd() {
+        return datasetShard.installed()
+                .filter(held -> !held.moving() && held.mirror() == null && held.layout().equals(move.layout().id()))
+                .map(_ -> {
+                    try (Session session = datasetShard.server().background()) {
+                        return new Epoch(session.number(datasetShard.names().template().fill("SELECT max(epoch) FROM ${state}.fences")));
+                    }
+                });
+    }
+
+    @Override public Fences fences() {
         return new PostgresFences(this);
     }
 
