@@ -22,7 +22,8 @@ Two new refusals of contract. One stray write of the old layout starts the whole
 
 ## What is left
 Nothing shows who only reads, or a job that has not run within the window. The server's counts of scans cannot tell the application's from the mirror's.
-Nor does the gate follow a statement in a string, a table after a comma, or a dropped column. A function that nothing in the catalog runs may be dead, so it does not block.
+PostgreSQL has no trigger on a read. A policy could note one, but it would miss the owner and fail a dump, and samples of `pg_locks` miss short reads and take a backup for a user. No gate can see a job that has not run.
+The gate reads a string that `EXECUTE` runs, with those of `format`'s arguments that are strings (`ContractGateTest.aTableThatATriggerNamesInAStringThatItRunsIsInUse`). It does not follow a computed name, a table after a comma, or a dropped column. A function that nothing in the catalog runs may be dead, so it does not block.
 
 ## What failed on the way
 An independent tester (a model) found that a function with its own `search_path` barred contract for a namesake in another schema (`ddl-gate-mistakes-namesake-table`). That path now counts.

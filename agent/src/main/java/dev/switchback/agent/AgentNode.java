@@ -1,6 +1,5 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.agent.index.IndexRehearsal;
 import dev.switchback.agent.traffic.Payloads;
 import dev.switchback.agent.traffic.RouterChannel;
@@ -18,6 +17,7 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.search.SearchRequest;
@@ -100,7 +100,7 @@ public final class AgentNode implements AutoCloseable {
                         context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
         router.get(LiveSecrets.PATH).handler(server.blocking(_ -> link.liveSecrets()));
         router.get(KnownLayouts.PATH).handler(server.blocking(_ -> shards.layouts()));
-answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
+        answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
         answer(router, Checkup.OfStores.PATH, Checkup.OfStores.class, new StoreCheckup(driver, search)::run);
         answer(router, Inspection.OfDataset.PATH, Inspection.OfDataset.class, driver::inspect);
         answer(router, Inspection.OfPlan.PATH, Inspection.OfPlan.class, driver::rehearse);

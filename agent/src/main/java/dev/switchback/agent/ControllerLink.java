@@ -46,7 +46,7 @@ final class ControllerLink implements AutoCloseable {
     private volatile long leaderHeardNanos = System.nanoTime();
     private volatile Orders held = new Orders(0, List.of(), List.of());
     private final LastKnown<Orders> lastKnown;
-private final Optional<Orders> ofLastRun;
+    private final Optional<Orders> ofLastRun;
     private boolean answered;
     private boolean connected = true;
 
@@ -57,7 +57,7 @@ private final Optional<Orders> ofLastRun;
         this.news = news;
         this.lastKnown = new LastKnown<>(config, Orders.class);
         this.ofLastRun = lastKnown.read();
-this.trials = new Trials(shards::reaches);
+        this.trials = new Trials(shards::reaches);
     }
 
     /** Whether the controllers answer and, if these orders are for an adoption, their log still has it. */
@@ -132,7 +132,10 @@ this.trials = new Trials(shards::reaches);
     /** Orders of the last run that share no dataset with these may be another cluster's. */
     private synchronized Orders knownBefore(Orders offered) {
         return ofLastRun
-                .filter(last -> !answered && last.datasets().stream().anyMatch(ours -> offered.datasets().stream().anyMatch(theirs -> theirs.name().equals(ours.name()))))
+                .filter(last -> !answered
+                        && last.datasets().stream()
+                                .anyMatch(ours -> offered.datasets().stream()
+                                        .anyMatch(theirs -> theirs.name().equals(ours.name()))))
                 .orElse(held);
     }
 

@@ -1,6 +1,5 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.Ends;
@@ -38,6 +37,7 @@ import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Trial;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.SearchDriver;

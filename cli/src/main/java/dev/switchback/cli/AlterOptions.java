@@ -1,7 +1,6 @@
 package dev.switchback.cli;
 
 import dev.switchback.cli.files.PlanFile;
-import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.Command;
@@ -48,7 +47,11 @@ final class AlterOptions {
             DatasetStatus status = DatasetVerbs.stillAdopted(
                     toAdopt.name(), new Waiting(verb, null).untilAtRest(() -> DatasetVerbs.look(verb, toAdopt.name())));
             if (!status.blockers().isEmpty()) {
-                throw new ProblemException(504, "adoption_stopped", "the adoption of " + toAdopt.name() + " is committed, but has stopped, so nothing was started: " + status.blockers().getFirst());
+                throw new ProblemException(
+                        504,
+                        "adoption_stopped",
+                        "the adoption of " + toAdopt.name() + " is committed, but has stopped, so nothing was started: "
+                                + status.blockers().getFirst());
             }
             verb.output()
                     .note("adopted "

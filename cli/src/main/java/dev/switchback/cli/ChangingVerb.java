@@ -1,8 +1,8 @@
 package dev.switchback.cli;
 
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.cli.Waiting.Sighting;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import java.time.Duration;
@@ -68,7 +68,10 @@ abstract class ChangingVerb extends Verb {
         } catch (ProblemException failure) {
             throw ExitCode.of(failure.problem()) == ExitCode.UNKNOWN
                     ? failure
-                    : Waiting.stoppedWatching(failure.problem().code(), "it cannot be watched", failure.problem().detail());
+                    : Waiting.stoppedWatching(
+                            failure.problem().code(),
+                            "it cannot be watched",
+                            failure.problem().detail());
         }
     }
 

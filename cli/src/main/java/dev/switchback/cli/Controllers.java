@@ -160,7 +160,8 @@ final class Controllers {
                 problem = failure.problem();
             }
             if (problem.status() != 503 && problem.status() != 504) {
-                // A command's gates answer every try as they did the first. A token that has ended since tells nothing of that one.
+                // A command's gates answer every try as they did the first. A token that has ended since tells nothing
+                // of that one.
                 throw mayHaveCommitted && problem.status() != 409 ? givenUp(problem, true, true) : explained(problem);
             }
             reached |= !problem.code().equals("unreachable") && !problem.code().equals(ApiClient.TLS_FAILED);

@@ -46,7 +46,9 @@ final class HandoffVerbs {
         /** With no slice cut over or on its way, every store has declined it, or someone has rolled back in the meantime. */
         @Override
         ExitCode judge(MigrationStatus status) {
-            if (status.slicesCutOver() == 0 && status.phase() != MigrationStatus.Phase.CUTOVER && isBlockedBy(status, "cutover_declined")) {
+            if (status.slicesCutOver() == 0
+                    && status.phase() != MigrationStatus.Phase.CUTOVER
+                    && isBlockedBy(status, "cutover_declined")) {
                 return ExitCode.REFUSED;
             }
             return endedIf(status.slicesCutOver() > 0 && !isBlockedBy(status, "cutover_declined") && !isHalted(status));

@@ -59,8 +59,6 @@ abstract class MigrationVerb extends ChangingVerb {
                         "old_store_restarted");
     }
 
-    
-
     /** For work that ends in a verdict. Other blockers, such as contract's pending gates, are no failure of it. */
     static ExitCode verdict(MigrationStatus status) {
         if (isBlockedBy(status, "differences")) {

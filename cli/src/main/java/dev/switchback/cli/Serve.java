@@ -68,7 +68,9 @@ final class Serve extends Verb {
             while (!process.isReady()) {
                 Controllers.pause(POLL);
             }
-            if (store.isPresent()) { define(store.get(), process.data(CONTROLLER).resolveSibling("given-url")); }
+            if (store.isPresent()) {
+                define(store.get(), process.data(CONTROLLER).resolveSibling("given-url"));
+            }
             FleetInfo info = Fleet.info(dir);
             output().note(WHAT_IT_GIVES_UP);
             output().result(() -> describe(dir, info), info);
@@ -82,8 +84,10 @@ final class Serve extends Verb {
     /** A supervisor gives the first URL at every start, also once the store has been given another address. */
     private void define(StoreSpec store, Path lastGiven) throws IOException {
         String given = store.shards().getFirst();
-        boolean repeated = Files.exists(lastGiven) && Files.readString(lastGiven).equals(given);
-        boolean readdressed = controllers().history(store.shardName(0)).entries().stream().anyMatch(entry -> entry.action().equals("readdress"));
+        boolean repeated =
+                Files.exists(lastGiven) && Files.readString(lastGiven).equals(given);
+        boolean readdressed = controllers().history(store.shardName(0)).entries().stream()
+                .anyMatch(entry -> entry.action().equals("readdress"));
         if (readdressed && (repeated || Files.notExists(lastGiven))) {
             output().note("note: store " + STORE + " stays at the address that 'switchback readdress' gave it");
         } else if (!repeated || controllers().status().datasets().isEmpty()) {

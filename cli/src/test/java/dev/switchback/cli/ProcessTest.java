@@ -65,7 +65,7 @@ class ProcessTest extends CliFixture {
     @Test
     void serveWithItsFirstUrlKeepsAReaddress() throws Exception {
         variables.clear();
-String first = "postgresql://app@127.0.0.1:" + freePort() + "/shop";
+        String first = "postgresql://app@127.0.0.1:" + freePort() + "/shop";
         String folder = dir.resolve("served").toString();
         for (String outcome : List.of("is now at", "is already at")) {
             Process serve = launch("serve", first, "--dir", folder);

@@ -1,6 +1,5 @@
 package dev.switchback.controller;
 
-import java.util.function.Consumer;
 import dev.switchback.controller.raft.Seat;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
@@ -29,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,7 +62,7 @@ public final class Trio implements AutoCloseable {
             peers.put(name(member), "127.0.0.1:" + freePort());
         }
         starting.accept(this);
-}
+    }
 
     /** Below the range of outgoing connections, which could take the port while its controller is stopped. */
     public static int freePort() {

@@ -287,9 +287,11 @@ class RecoveryTest {
     @Test
     void oneBackupThatIsRestoredTwiceGivesNoEpochTwice() {
         Scenario scenario = Scenario.adopted().run(Scenario.RELEASE).settle();
-for (State backup : List.of(State.EMPTY, scenario.state)) {
+        for (State backup : List.of(State.EMPTY, scenario.state)) {
             Epoch first = restore(scenario, backup).reply(Scenario.ADOPT).epoch();
-            Epoch second = restore(scenario.pass(Duration.ofSeconds(1)), backup).reply(Scenario.ADOPT).epoch();
+            Epoch second = restore(scenario.pass(Duration.ofSeconds(1)), backup)
+                    .reply(Scenario.ADOPT)
+                    .epoch();
 
             assertThat(second.value()).isGreaterThan(first.value() + LostEpochs.STRIDE);
         }
@@ -301,11 +303,13 @@ for (State backup : List.of(State.EMPTY, scenario.state)) {
         State backup = world.rules.state;
         world.run(IndexScenario.start(IndexScenario.REBUILD)).settle();
         restore(world.rules, backup).settle();
-        assertThat(world.settle().rules.refusal(new Command.ReleaseIndex(IndexScenario.INDEX, false))).containsExactly("log_behind");
+        assertThat(world.settle().rules.refusal(new Command.ReleaseIndex(IndexScenario.INDEX, false)))
+                .containsExactly("log_behind");
 
         world.run(new Command.ReleaseIndex(IndexScenario.INDEX, true)).settle();
 
         assertThat(world.rules.state.search().indexes()).isEmpty();
-        assertThat(world.rules.settle().run(Scenario.RELEASE).settle().state.datasets()).isEmpty();
+        assertThat(world.rules.settle().run(Scenario.RELEASE).settle().state.datasets())
+                .isEmpty();
     }
 }

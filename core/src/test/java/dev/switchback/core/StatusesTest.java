@@ -186,7 +186,9 @@ class StatusesTest {
     @Test
     void aMovesContractStaysBusyThoughItVoidsItsOwnVerdict() {
         MoveScenario move = MoveScenario.cutOver().approve(MoveScenario.MOVE).run(MoveScenario.CONTRACT);
-        move.links().forEach(link -> link.faults = List.of(Blocker.of("verdict_void", "row security was turned on", "run verify")));
+        move.links()
+                .forEach(link ->
+                        link.faults = List.of(Blocker.of("verdict_void", "row security was turned on", "run verify")));
 
         assertThat(move.report().status().busy()).isTrue();
         assertThat(move.status().blockers()).isEmpty();

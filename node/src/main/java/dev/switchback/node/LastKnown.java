@@ -1,14 +1,14 @@
 package dev.switchback.node;
 
-import java.util.List;
-import java.nio.channels.FileChannel;
 import dev.switchback.protocol.Json;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,9 @@ public final class LastKnown<T> {
 
     /** For telling recovered controllers what they have forgotten. */
     public synchronized Optional<T> read() {
-        try { if (file != null && Files.exists(file)) { return Optional.of(Json.read(Files.readAllBytes(file), type));
+        try {
+            if (file != null && Files.exists(file)) {
+                return Optional.of(Json.read(Files.readAllBytes(file), type));
             }
         } catch (IOException | RuntimeException unreadable) {
             LOG.warn("{} cannot be read: {}", file, unreadable.toString());

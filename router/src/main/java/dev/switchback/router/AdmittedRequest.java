@@ -1,6 +1,5 @@
 package dev.switchback.router;
 
-import io.vertx.core.Vertx;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
@@ -17,6 +16,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.router.Forwarder.Safety;
 import dev.switchback.router.Forwarder.Stamped;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -166,7 +166,8 @@ final class AdmittedRequest {
     private <T> Future<T> onceNamed(Future<T> answer) {
         return answer.transform(_ -> routes.names()
                 .awaited(target.dataset())
-                .map(named -> Future.fromCompletionStage(named, Vertx.currentContext()).transform(_ -> answer))
+                .map(named -> Future.fromCompletionStage(named, Vertx.currentContext())
+                        .transform(_ -> answer))
                 .orElse(answer));
     }
 

@@ -1,12 +1,12 @@
 package dev.switchback.router;
 
-import java.util.concurrent.CompletableFuture;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.routing.LiveSecrets;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -34,22 +34,35 @@ final class Revocations {
         if (!agents.isEmpty() && !routes.keyring().live().isEmpty() && idle.tryAcquire()) {
             URI agent = URI.create(agents.get(Math.floorMod(turn++, agents.size())));
             Thread.startVirtualThread(() -> {
-try { if (ask(agent)) { ifOneHasEnded.run(); } } finally { LockSupport.parkNanos(INTERVAL.toNanos()); idle.release(); }
-}); } }
+                try {
+                    if (ask(agent)) {
+                        ifOneHasEnded.run();
+                    }
+                } finally {
+                    LockSupport.parkNanos(INTERVAL.toNanos());
+                    idle.release();
+                }
+            });
+        }
+    }
 
     /** Before a router serves by the table of its last run, since which any token may have been revoked. */
     void askEveryAgent() {
         if (!routes.keyring().live().isEmpty()) {
             routes.agents().stream()
-                    .map(agent -> CompletableFuture.supplyAsync(() -> ask(URI.create(agent)), Thread::startVirtualThread))
+                    .map(agent ->
+                            CompletableFuture.supplyAsync(() -> ask(URI.create(agent)), Thread::startVirtualThread))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
     }
 
-    private boolean ask(URI agent) { try { return routes.keepOnly(config.client(List.of(agent)).get(LiveSecrets.PATH, LiveSecrets.class, ANSWER_WAIT));
+    private boolean ask(URI agent) {
+        try {
+            return routes.keepOnly(config.client(List.of(agent)).get(LiveSecrets.PATH, LiveSecrets.class, ANSWER_WAIT));
         } catch (ProblemException failed) {
             LOG.debug("{} could not say which tokens work", agent, failed);
-return false; }
+            return false;
+        }
     }
 }

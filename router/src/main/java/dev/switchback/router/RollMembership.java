@@ -1,11 +1,11 @@
 package dev.switchback.router;
 
-import dev.switchback.protocol.access.Token;
 import dev.switchback.node.LastKnown;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
@@ -51,15 +51,15 @@ final class RollMembership {
     private final List<URI> controllerOrder;
     private ApiClient controllers;
     private boolean retired;
-private HeldTokens savedPast = HeldTokens.NONE;
-private List<Token> savedTokens = List.of();
+    private HeldTokens savedPast = HeldTokens.NONE;
+    private List<Token> savedTokens = List.of();
 
     RollMembership(NodeConfig config, Routes routes) {
         this.config = config;
         this.routes = routes;
         this.revocations = new Revocations(config, routes);
-this.lastTokens = new LastKnown<>(config, ".tokens.json", HeldTokens.class);
-lastTokens.read().ifPresent(routes::recall);
+        this.lastTokens = new LastKnown<>(config, ".tokens.json", HeldTokens.class);
+        lastTokens.read().ifPresent(routes::recall);
         this.lastKnown = new LastKnown<>(config, RoutingTable.class);
         this.controllerOrder = new ArrayList<>(config.controllers());
         // Any controller serves watches, so the routers spread over them.
@@ -199,7 +199,7 @@ lastTokens.read().ifPresent(routes::recall);
     private void join() {
         RouterCall call = new RouterCall(config.name(), config.listen().toString(), Map.of(), 0, true);
         routes.replace(afterTellingTokens(controllers.post(RouterCall.JOIN, call, RoutingTable.class, CALL_TIMEOUT)));
-save();
+        save();
         if (standing.compareAndSet(Standing.JOINING, Standing.ON_ROLL)
                 || standing.compareAndSet(Standing.RECALLING, Standing.ON_ROLL)) {
             LOG.info("{} is on the roll", config);
@@ -210,8 +210,8 @@ save();
         RouterCall call = call();
         RoutingTable table = controllers.post(RouterCall.WATCH, call, RoutingTable.class, WATCH_TIMEOUT);
         if (table.revision() > call.revision()) {
-routes.offer(afterTellingTokens(table));
-save();
+            routes.offer(afterTellingTokens(table));
+            save();
         }
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()

@@ -1,16 +1,13 @@
 package dev.switchback.router;
 
-import java.util.concurrent.CompletableFuture;
-import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.routing.DatasetRoutes;
-import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.search.IndexRoutes;
@@ -21,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
@@ -33,9 +31,13 @@ final class Routes {
 
     private final LayoutNames names;
 
-    Routes() { this(new LayoutNames(_ -> CompletableFuture.completedFuture(new KnownLayouts(Map.of())))); }
+    Routes() {
+        this(new LayoutNames(_ -> CompletableFuture.completedFuture(new KnownLayouts(Map.of()))));
+    }
 
-    Routes(LayoutNames names) { this.names = names; }
+    Routes(LayoutNames names) {
+        this.names = names;
+    }
 
     RoutingTable table() {
         return table;
@@ -88,12 +90,17 @@ final class Routes {
         return Optional.ofNullable(table.services().get(name));
     }
 
-    LayoutNames names() { return names; }
+    LayoutNames names() {
+        return names;
+    }
 
     synchronized HeldTokens heldTokens() {
-return tokens; }
+        return tokens;
+    }
 
-synchronized void recall(HeldTokens ofLastRun) { tokens = ofLastRun; }
+    synchronized void recall(HeldTokens ofLastRun) {
+        tokens = ofLastRun;
+    }
 
     /**
      * Takes a later revision whole. Forgetting a learned route costs one more rejection, whereas keeping it could carry
@@ -108,7 +115,7 @@ synchronized void recall(HeldTokens ofLastRun) { tokens = ofLastRun; }
     synchronized void replace(RoutingTable offered) {
         keyring = new Keyring(offered.tokens());
         tokens = tokens.with(offered);
-offered.datasets().forEach((dataset, routes) -> names.note(dataset, routes.layouts()));
+        offered.datasets().forEach((dataset, routes) -> names.note(dataset, routes.layouts()));
         table = offered.whole();
         aheadOfControllers = false;
         watchers.forEach(Runnable::run);
@@ -151,8 +158,11 @@ offered.datasets().forEach((dataset, routes) -> names.note(dataset, routes.layou
         if (merged.equals(held.routes())) {
             return;
         }
-        merged.stream().map(Route::authority).distinct().forEach(layout -> names.askIfUnknown(dataset, layout, held.agents()));
-List<ShardRoutes> shards = new ArrayList<>(routes.shards());
+        merged.stream()
+                .map(Route::authority)
+                .distinct()
+                .forEach(layout -> names.askIfUnknown(dataset, layout, held.agents()));
+        List<ShardRoutes> shards = new ArrayList<>(routes.shards());
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, routes.with(shards));

@@ -1,7 +1,5 @@
 package dev.switchback.router;
 
-import dev.switchback.protocol.routing.KnownLayouts;
-import java.util.Map;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.Version;
@@ -11,11 +9,13 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.search.SearchRequest;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ final class FakeAgent extends FakeServer {
     volatile Function<ListRequest, DataReply> lists = _ -> new DataReply.Served(List.of());
     volatile LiveSecrets secrets = new LiveSecrets(0, Set.of());
     volatile KnownLayouts layouts = new KnownLayouts(Map.of());
-volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
+    volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
 
     void willAnswer(Object... replies) {
         for (Object reply : replies) {
@@ -66,8 +66,11 @@ volatile Object searched = Problem.of(500, "unexpected", "this test expects no s
             reply(request, secrets);
             return;
         }
-        if (request.path().equals(KnownLayouts.PATH)) { reply(request, layouts); return; }
-if (request.version() != HttpVersion.HTTP_2) {
+        if (request.path().equals(KnownLayouts.PATH)) {
+            reply(request, layouts);
+            return;
+        }
+        if (request.version() != HttpVersion.HTTP_2) {
             reply(request, Problem.of(400, "bad_request", "routers speak HTTP/2"));
             return;
         }

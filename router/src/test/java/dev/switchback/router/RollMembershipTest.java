@@ -1,20 +1,17 @@
 package dev.switchback.router;
 
-import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
-import dev.switchback.protocol.routing.DatasetRoutes;
-import dev.switchback.protocol.routing.KnownLayouts;
-import dev.switchback.protocol.LayoutId;
-import dev.switchback.protocol.Json;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.routing.DatasetRoutes;
+import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
+import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
@@ -23,12 +20,15 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RollMembershipTest extends RouterFixture {
     private static final String KEY = PEOPLE + "/1";
@@ -118,8 +118,12 @@ class RollMembershipTest extends RouterFixture {
 
     @Test
     void aRouterThatRestartsOutOfTouchNeverTakesATokenThatWasRevokedMeanwhile(@TempDir Path data) throws IOException {
-        Token ann = new Token("ann", List.of(Role.APPLICATION), List.of(new Token.Secret(Token.hashOf("sbt_ann"), null)));
-        Files.write(data.resolve("router-0.json"), Json.bytes(new RoutingTable(2, controller.table.datasets(), Map.of(), Map.of(), List.of(ann), Map.of(), null)));
+        Token ann =
+                new Token("ann", List.of(Role.APPLICATION), List.of(new Token.Secret(Token.hashOf("sbt_ann"), null)));
+        Files.write(
+                data.resolve("router-0.json"),
+                Json.bytes(new RoutingTable(
+                        2, controller.table.datasets(), Map.of(), Map.of(), List.of(ann), Map.of(), null)));
         refuse(Problem.of(503, "no_leader", "it is cut off"));
         spareAgent.secrets = new LiveSecrets(3, Set.of());
 
@@ -148,7 +152,8 @@ class RollMembershipTest extends RouterFixture {
         CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
         held.join();
         DatasetRoutes later = table(2, 4, SPLIT).datasets().get("people");
-        DatasetRoutes contracted = new DatasetRoutes(later.epoch(), later.slicing(), later.layouts().subList(1, 2), later.shards(), later.shapedAt());
+        DatasetRoutes contracted = new DatasetRoutes(
+                later.epoch(), later.slicing(), later.layouts().subList(1, 2), later.shards(), later.shapedAt());
         controller.table = new RoutingTable(2, Map.of("people", contracted), Map.of(), Map.of());
         otherController.table = controller.table;
         await(() -> hasConfirmed(controller, 4) || hasConfirmed(otherController, 4));

@@ -1,6 +1,5 @@
 package dev.switchback.router;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.node.NodeConfig;
@@ -24,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -85,15 +85,16 @@ abstract class RouterFixture {
     }
 
     void launch(Limits limits) throws IOException {
-launch(limits, null);
-}
+        launch(limits, null);
+    }
 
-void launch(Limits limits, Path data) throws IOException {
+    void launch(Limits limits, Path data) throws IOException {
         try (ServerSocket free = new ServerSocket(0)) {
             url = URI.create("http://127.0.0.1:" + free.getLocalPort());
         }
         List<URI> controllers = List.of(URI.create(controller.url()), URI.create(otherController.url()));
-        router = RouterNode.start(new NodeConfig("router-0", url, controllers, FakeServer.TOKEN, null, null, data), null, limits);
+        router = RouterNode.start(
+                new NodeConfig("router-0", url, controllers, FakeServer.TOKEN, null, null, data), null, limits);
     }
 
     void start(Limits limits) throws IOException {

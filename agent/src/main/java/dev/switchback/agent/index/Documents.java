@@ -68,8 +68,8 @@ final class Documents {
     }
 
     static long pack(IndexLayout layout, Version version) {
-        long plain =
-                Math.addExact(Math.multiplyExact(version.epoch().placeInEra(), 1L << COUNTER_BITS), version.counter() + 1);
+        long plain = Math.addExact(
+                Math.multiplyExact(version.epoch().placeInEra(), 1L << COUNTER_BITS), version.counter() + 1);
         return Math.addExact(layout.design().versionBase(), Math.multiplyExact(plain, 1L << SLACK_BITS));
     }
 

@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import java.util.function.Supplier;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Recovered controllers may order a move that has been contracted and has ended. Only its new store can still say so. */
 record EndedLink(End next, ShardOrders orders) {
@@ -33,7 +33,10 @@ record EndedLink(End next, ShardOrders orders) {
     /** Its facts have the new layout as the store's own, which those of no running link have. */
     private Optional<Sighting> look() {
         try {
-            return next.side().epochSinceTheEnd().filter(epoch -> epoch.isAfter(orders.epoch())).map(this::at);
+            return next.side()
+                    .epochSinceTheEnd()
+                    .filter(epoch -> epoch.isAfter(orders.epoch()))
+                    .map(this::at);
         } catch (StoreException _) {
             return Optional.empty();
         }
@@ -41,7 +44,19 @@ record EndedLink(End next, ShardOrders orders) {
 
     private Sighting at(Epoch epoch) {
         List<Route> routes = Collections.nCopies(orders.routes().size(), new Route(epoch, next.layout()));
-        ShardFacts facts = new ShardFacts(ShardFacts.bootOfLink("", ""), false, epoch, routes, next.layout(), null, new MoveFacts(true, false, List.of()));
-        return new Sighting(orders.epoch(), Optional.of(new Look(LOOKS.incrementAndGet(), facts, false, false, 0, 0, 0, Duration.ZERO)), false, null, null);
+        ShardFacts facts = new ShardFacts(
+                ShardFacts.bootOfLink("", ""),
+                false,
+                epoch,
+                routes,
+                next.layout(),
+                null,
+                new MoveFacts(true, false, List.of()));
+        return new Sighting(
+                orders.epoch(),
+                Optional.of(new Look(LOOKS.incrementAndGet(), facts, false, false, 0, 0, 0, Duration.ZERO)),
+                false,
+                null,
+                null);
     }
 }

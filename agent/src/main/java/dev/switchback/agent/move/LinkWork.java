@@ -111,7 +111,9 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public Sighting look(DatasetOrders orders) {
         boolean mayHaveEnded = !detached && !suspended && vitals.loss().isEmpty();
-        return mayHaveEnded ? new EndedLink(ends.next(), orders.shards().get(ends.link())).unlessSeenBy(() -> lookAtBoth(orders)) : lookAtBoth(orders);
+        return mayHaveEnded
+                ? new EndedLink(ends.next(), orders.shards().get(ends.link())).unlessSeenBy(() -> lookAtBoth(orders))
+                : lookAtBoth(orders);
     }
 
     private Sighting lookAtBoth(DatasetOrders orders) {

@@ -48,7 +48,8 @@ class DocumentsTest {
     void aVersionOfALaterEraReadsBack() {
         IndexLayout layout = new IndexLayout(new LayoutId(640_000_000_000_002L), null, new IndexDesign(null, 0));
         for (String version : List.of("0.0", "640000000000001.1", "640000000010007.9")) {
-            assertThat(Documents.unpack(layout, Documents.pack(layout, Version.parse(version)))).hasToString(version);
+            assertThat(Documents.unpack(layout, Documents.pack(layout, Version.parse(version))))
+                    .hasToString(version);
         }
     }
 }

@@ -29,7 +29,7 @@ public final class Access implements Handler<RoutingContext> {
     private final NodeServer server;
     private final Replica replica;
     private final Quorum quorum;
-private final TokenShares shares = new TokenShares();
+    private final TokenShares shares = new TokenShares();
 
     /** {@code token} is absent for the cluster's own token. */
     private record Caller(@Nullable Token token) {}
@@ -51,7 +51,7 @@ private final TokenShares shares = new TokenShares();
             throw Door.unauthorized();
         }
         shares.take(Token.hashOf(secret), context);
-server.beforeTheBody(context, () -> {
+        server.beforeTheBody(context, () -> {
             Token token = find(secret);
             Door.require(token, roleFor(context, token));
             context.put(CALLER, new Caller(token));

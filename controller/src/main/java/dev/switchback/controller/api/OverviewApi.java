@@ -1,6 +1,5 @@
 package dev.switchback.controller.api;
 
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.controller.decide.Quorum;
 import dev.switchback.controller.observe.Observer;
 import dev.switchback.controller.observe.Timelines;
@@ -14,6 +13,7 @@ import dev.switchback.core.status.Details;
 import dev.switchback.core.status.Statuses;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.History;
@@ -47,15 +47,16 @@ public record OverviewApi(
     private static final int AUDIT_ENTRIES_SHOWN = 200;
 
     public void mount(Router router) {
-        router.get(Overview.PATH)
-                .handler(server.blocking(
-                        context -> {
-                    if (!Access.isOwner(context) && !quorum.followsLeader()) {
-                        throw new ProblemException(503, "no_leader", membership.latest().self().name()
+        router.get(Overview.PATH).handler(server.blocking(context -> {
+            if (!Access.isOwner(context) && !quorum.followsLeader()) {
+                throw new ProblemException(
+                        503,
+                        "no_leader",
+                        membership.latest().self().name()
                                 + " follows no leader, so it cannot tell whether this token has been revoked, and answers only the cluster's own");
-                    }
-                    return overview(context.request().getParam("name"), Access.rolesOf(context));
-                }));
+            }
+            return overview(context.request().getParam("name"), Access.rolesOf(context));
+        }));
     }
 
     private Overview overview(@Nullable String name, List<Role> roles) {

@@ -20,10 +20,10 @@ final class TokenShares {
 
     /** Until the request has ended. It fails with a 503 if there is no room. */
     void take(String token, RoutingContext context) {
-        
+
         long bytes = EACH_REQUEST_BYTES + bodyBytes(context.request());
         if (!add(token, bytes)) {
-context.request().resume();
+            context.request().resume();
             throw new ProblemException(503, "overloaded", "this token has too many requests under way; try again");
         }
         context.addEndHandler(_ -> add(token, -bytes));

@@ -56,7 +56,11 @@ public record Census(Presence self, List<Presence> all) {
 
     /** Whether a majority has a leader without this controller. */
     boolean othersAreReady() {
-        return isMajority(namesOf(heard().stream().filter(one -> one.ready() && !one.equals(self)).toList()), self.members().keySet());
+        return isMajority(
+                namesOf(heard().stream()
+                        .filter(one -> one.ready() && !one.equals(self))
+                        .toList()),
+                self.members().keySet());
     }
 
     public boolean heardMajority() {

@@ -40,7 +40,7 @@ public final class Membership {
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
     private long censusNanos = System.nanoTime();
-    
+
     private String logged = "";
 
     public Membership(Seat seat, Peers peers, Consumer<Census> listener) {
@@ -150,7 +150,8 @@ public final class Membership {
     private void step(Census census) {
         Presence self = census.self();
         Optional<Presence> leader = census.leader();
-        boolean electsNobody = leaderless.isOverdue(leader.isEmpty() && census.doubt().isEmpty());
+        boolean electsNobody =
+                leaderless.isOverdue(leader.isEmpty() && census.doubt().isEmpty());
         if (self.ready()) {
             leaderless.hasEnded();
             leftBehind.hasEnded();
@@ -171,9 +172,7 @@ public final class Membership {
                     .filter(_ -> self.leads())
                     .ifPresent(id ->
                             seat.raft().dismiss(id, self.voters().getFirst().size()));
-        } else if (census.doubt().isEmpty()
-                && census.isFirstFounder()
-                && (!census.canElect() || electsNobody)) {
+        } else if (census.doubt().isEmpty() && census.isFirstFounder() && (!census.canElect() || electsNobody)) {
             founding.fromEveryDisk(census);
         }
     }

@@ -1,10 +1,5 @@
 package dev.switchback.controller.api;
 
-import java.io.IOException;
-import dev.switchback.protocol.operator.Overview;
-import java.nio.charset.StandardCharsets;
-import java.net.Socket;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.controller.Trio;
@@ -14,9 +9,14 @@ import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.Overview;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,21 +52,31 @@ class AccessTest {
 
             URI first = trio.urls().getFirst();
             try (Socket slow = new Socket(first.getHost(), first.getPort())) {
-                slow.getOutputStream().write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                        .formatted(CommandRequest.PATH, secretOf(Role.OPERATOR), 8 << 20).getBytes(StandardCharsets.UTF_8));
-                Trio.eventually(() -> statusOnce(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, " ".repeat(8 << 20)), status -> status == 503);
-                assertThat(status(http, trio, Role.VIEWER, "GET", Overview.PATH, "")).isEqualTo(200);
+                slow.getOutputStream()
+                        .write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                                .formatted(CommandRequest.PATH, secretOf(Role.OPERATOR), 8 << 20)
+                                .getBytes(StandardCharsets.UTF_8));
+                Trio.eventually(
+                        () -> statusOnce(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, " ".repeat(8 << 20)),
+                        status -> status == 503);
+                assertThat(status(http, trio, Role.VIEWER, "GET", Overview.PATH, ""))
+                        .isEqualTo(200);
             }
-            assertThat(status(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, "x".repeat(8 << 20))).isEqualTo(400);
+            assertThat(status(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, "x".repeat(8 << 20)))
+                    .isEqualTo(400);
 
             trio.stop(1);
             trio.stop(2);
-            Trio.eventually(() -> trio.only(0).get(Overview.PATH, Overview.class, Trio.PATIENCE), seen -> !seen.inTouch());
-            assertThat(statusOnce(http, trio, Role.VIEWER, "GET", Overview.PATH, "")).isEqualTo(503);
-        } }
+            Trio.eventually(
+                    () -> trio.only(0).get(Overview.PATH, Overview.class, Trio.PATIENCE), seen -> !seen.inTouch());
+            assertThat(statusOnce(http, trio, Role.VIEWER, "GET", Overview.PATH, ""))
+                    .isEqualTo(503);
+        }
+    }
 
     private static int status(HttpClient http, Trio trio, Role role, String method, String path, String body) {
-        return Trio.eventually(() -> statusOnce(http, trio, role, method, path, body), status -> status != 503 && status != 401);
+        return Trio.eventually(
+                () -> statusOnce(http, trio, role, method, path, body), status -> status != 503 && status != 401);
     }
 
     private static int statusOnce(HttpClient http, Trio trio, Role role, String method, String path, String body) {
@@ -74,7 +84,9 @@ class AccessTest {
                 .header("Authorization", "Bearer " + secretOf(role))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
     }
 
     private static String secretOf(Role role) {

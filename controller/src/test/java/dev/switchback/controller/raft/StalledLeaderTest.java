@@ -1,8 +1,5 @@
 package dev.switchback.controller.raft;
 
-import dev.switchback.protocol.operator.History;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
 import static dev.switchback.controller.Trio.answered;
 import static dev.switchback.controller.Trio.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.controller.Trio;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledLeaderTest {
     private static final String SENDING = GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST;
     private static final String RECEIVING = "RaftServerImpl.appendEntries";
-private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
+    private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
 
     @TempDir
     private Path dir;
@@ -39,7 +38,7 @@ private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete
     void leaveRatisAlone() {
         CodeInjectionForTesting.remove(SENDING);
         CodeInjectionForTesting.remove(RECEIVING);
-CodeInjectionForTesting.remove(REPLYING);
+        CodeInjectionForTesting.remove(REPLYING);
     }
 
     @Test
@@ -154,7 +153,8 @@ CodeInjectionForTesting.remove(REPLYING);
 
             trio.define("late");
 
-            assertThat(answered(() -> trio.any().get(History.PATH, History.class, Trio.PATIENCE)).entries())
+            assertThat(answered(() -> trio.any().get(History.PATH, History.class, Trio.PATIENCE))
+                            .entries())
                     .extracting(History.Entry::subject)
                     .contains("early", "late");
         }

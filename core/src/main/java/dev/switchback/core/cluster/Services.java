@@ -67,8 +67,10 @@ public final class Services {
         if (service != null) {
             draft.emit(new Event.ServiceRemoved(name));
             // A dataset that has halted gets no epoch, and cannot be released while it routes a service.
-Dataset dataset = draft.state().dataset(service.dataset());
-return Outcome.changed("service " + name + " is no longer routed", dataset.logIsBehind() ? dataset.epoch() : draft.nextEpoch(dataset.name()));
+            Dataset dataset = draft.state().dataset(service.dataset());
+            return Outcome.changed(
+                    "service " + name + " is no longer routed",
+                    dataset.logIsBehind() ? dataset.epoch() : draft.nextEpoch(dataset.name()));
         }
         // The audit log tells a repeated command from a mistyped name.
         if (!draft.state().audit().has(name, "remove_service")) {

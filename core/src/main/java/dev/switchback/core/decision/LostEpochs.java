@@ -1,12 +1,12 @@
 package dev.switchback.core.decision;
 
-import java.time.Instant;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.ShardFacts;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;

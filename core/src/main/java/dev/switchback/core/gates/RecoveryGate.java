@@ -1,6 +1,5 @@
 package dev.switchback.core.gates;
 
-import java.util.stream.Stream;
 import dev.switchback.core.query.Recoveries;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Dataset;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** After a recovery, a dataset gets no epoch until the state explains what each of its stores holds. */
 public final class RecoveryGate {
@@ -54,7 +54,9 @@ public final class RecoveryGate {
                         Blocker.LOG_BEHIND,
                         "the store has been through a step of " + dataset.name()
                                 + " that the recovered controllers know nothing of, and is left as it is",
-                        "restore a backup that is as new as the store" + (indexes.isEmpty() ? "" : ", or give an index up: switchback release --detach INDEX") + "; see docs/controller-recovery.md"));
+                        "restore a backup that is as new as the store"
+                                + (indexes.isEmpty() ? "" : ", or give an index up: switchback release --detach INDEX")
+                                + "; see docs/controller-recovery.md"));
             }
             boolean seen = (facts != null || (shard.released() && !dataset.moving()) || isNotYetAdopted(dataset))
                     && indexes.stream().allMatch(index -> hasSeen(index, dataset.feederOf(shard)));
@@ -74,15 +76,19 @@ public final class RecoveryGate {
     }
 
     public static boolean explainsTables(Dataset dataset) {
-        return dataset.shards().stream().allMatch(shard -> Stream.ofNullable(shard.seen().facts()).allMatch(facts -> stageOf(dataset, shard, facts).isPresent()));
+        return dataset.shards().stream()
+                .allMatch(shard -> Stream.ofNullable(shard.seen().facts())
+                        .allMatch(facts -> stageOf(dataset, shard, facts).isPresent()));
     }
 
     /** Whether a new store has become the dataset's own, which it does only once every link has contracted. */
     public static boolean findsMoveEnded(Dataset dataset) {
-        return dataset.moving() && dataset.shards().stream()
-                .filter(ShardRecord::aheadOfLog)
-                .flatMap(link -> Stream.ofNullable(link.seen().facts()))
-                .anyMatch(facts -> facts.layout().equals(dataset.running().layoutId()));
+        return dataset.moving()
+                && dataset.shards().stream()
+                        .filter(ShardRecord::aheadOfLog)
+                        .flatMap(link -> Stream.ofNullable(link.seen().facts()))
+                        .anyMatch(
+                                facts -> facts.layout().equals(dataset.running().layoutId()));
     }
 
     /** What a store shows has become of the dataset's migration. */
@@ -130,7 +136,8 @@ public final class RecoveryGate {
     static boolean explains(Index index, int shard) {
         IndexReport.Facts facts = index.seen().get(shard).facts();
         Set<LayoutId> held = facts.layouts().stream().map(MirrorFacts::layout).collect(Collectors.toSet());
-        return index.releasing() || !facts.epoch().isAfter(index.epoch())
+        return index.releasing()
+                || !facts.epoch().isAfter(index.epoch())
                 || held.equals(
                         index.staying().stream().map(work -> work.layout().id()).collect(Collectors.toSet()));
     }

@@ -63,8 +63,7 @@ public final class Datasets {
         return Outcome.onceAnswered(
                 new Outcome.InspectDataset(new Inspection.OfDataset(store, spec)), findings, found -> {
                     Slicing slicing = Objects.requireNonNull(found.slicing());
-                    Epoch epoch = LostEpochs.beforeAdoption(state, spec.name())
-                            .next();
+                    Epoch epoch = LostEpochs.beforeAdoption(state, spec.name()).next();
                     Layout layout = Layout.adopted(LayoutId.addedAt(epoch), spec);
                     List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id()));
                     List<ShardRecord> shards = IntStream.range(0, store.shards().size())

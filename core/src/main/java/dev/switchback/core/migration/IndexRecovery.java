@@ -1,16 +1,16 @@
 package dev.switchback.core.migration;
 
-import dev.switchback.protocol.Blocker;
-import dev.switchback.core.gates.RecoveryGate;
-import dev.switchback.core.state.Leaving;
-import dev.switchback.core.state.Dataset;
 import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.LostEpochs;
+import dev.switchback.core.gates.RecoveryGate;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
+import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -63,11 +63,16 @@ final class IndexRecovery {
 
     /** The shards stop feeding whatever layouts they hold. Nobody knows which of those serves, so the store is left as it is. */
     static Epoch giveUp(Draft draft, Index index) {
-        Stream<Leaving> left = index.layouts().map(layout -> new Leaving(layout, null, true, false, Leaving.Step.UNATTACHED));
-        Index emptied = (index.migration() == null ? index : IndexSteps.end(draft, index, false)).withOwn(null).withLeaving(left);
+        Stream<Leaving> left =
+                index.layouts().map(layout -> new Leaving(layout, null, true, false, Leaving.Step.UNATTACHED));
+        Index emptied = (index.migration() == null ? index : IndexSteps.end(draft, index, false))
+                .withOwn(null)
+                .withLeaving(left);
         draft.emit(new Event.IndexSet(emptied));
         Dataset dataset = draft.state().dataset(index.dataset());
-        if (!Recovery.reconcile(draft, dataset.name()) && dataset.migration() == null && !RecoveryGate.explainsTables(dataset)) {
+        if (!Recovery.reconcile(draft, dataset.name())
+                && dataset.migration() == null
+                && !RecoveryGate.explainsTables(dataset)) {
             Recovery.endForRelease(draft, dataset);
             IndexSteps.unattach(draft, emptied);
         }

@@ -1,6 +1,5 @@
 package dev.switchback.core.migration;
 
-import java.util.function.Function;
 import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
@@ -25,6 +24,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Releasing an index, and finding the one that a command names. */
@@ -41,9 +41,12 @@ public final class IndexVerbs {
             return Outcome.alreadySo("index " + name + " is already released", Epoch.NONE);
         }
         String left = "; what it has in store " + index.store() + " is left as it is";
-if (detach && IndexRecovery.isHalted(draft.state(), draft.state().dataset(index.dataset()))) {
-return Outcome.changed("releasing index " + name + left, IndexRecovery.giveUp(draft, index)); }
-if (index.migration() != null) { throw migrating(index); }
+        if (detach && IndexRecovery.isHalted(draft.state(), draft.state().dataset(index.dataset()))) {
+            return Outcome.changed("releasing index " + name + left, IndexRecovery.giveUp(draft, index));
+        }
+        if (index.migration() != null) {
+            throw migrating(index);
+        }
         IndexOrders.Attached own = index.own();
         if (own == null) {
             Index next = detach ? index.withLeaving(index.leaving().stream().map(Leaving::unawaited)) : index;
@@ -122,11 +125,13 @@ if (index.migration() != null) { throw migrating(index); }
 
     /** The rebuild whose work was changed by a command that named its index. */
     public static Optional<String> rebuildSteered(State before, State after, String named) {
-        Function<State, Optional<IndexMigration>> rebuild =
-                state -> Optional.ofNullable(state.search().indexes().get(named)).map(Index::migration);
+        Function<State, Optional<IndexMigration>> rebuild = state ->
+                Optional.ofNullable(state.search().indexes().get(named)).map(Index::migration);
         return rebuild.apply(after)
                 .filter(now -> !now.name().equals(named))
-                .filter(now -> rebuild.apply(before).filter(was -> !was.work().equals(now.work())).isPresent())
+                .filter(now -> rebuild.apply(before)
+                        .filter(was -> !was.work().equals(now.work()))
+                        .isPresent())
                 .map(IndexMigration::name);
     }
 

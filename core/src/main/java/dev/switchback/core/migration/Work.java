@@ -1,6 +1,5 @@
 package dev.switchback.core.migration;
 
-import dev.switchback.core.state.Ending;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Links;
@@ -8,6 +7,7 @@ import dev.switchback.core.query.Next;
 import dev.switchback.core.query.Progress;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Ending;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
@@ -31,7 +31,7 @@ public final class Work {
     private final Subject subject;
     private final Dataset dataset;
     private final Progress progress;
-private @Nullable Boolean lostSight;
+    private @Nullable Boolean lostSight;
 
     /** Why a move can get no further unaided, and the command that leads on, if there is one. */
     public record Stall(List<Blocker> blockers, @Nullable Next next) {}
@@ -71,7 +71,7 @@ private @Nullable Boolean lostSight;
     /** An agent advises a rollback, which is refused after contract, and would lose what a restored old store lacks. */
     private Blocker withSafeAdvice(Blocker failed) {
         String retry = "remove the cause, and the step is tried again; ";
-if (isPastRollback()) {
+        if (isPastRollback()) {
             return Blocker.of(
                     failed.code(), failed.message(), retry + "a store that has lost records needs a later disk");
         }
@@ -87,12 +87,17 @@ if (isPastRollback()) {
     private boolean isPastRollback() {
         Ending ending = dataset.ending();
         return dataset.isIn(MigrationOrders.Stage.CONTRACTING)
-                || (ending != null && ending.leftovers() != null && ending.leftovers().contracted());
+                || (ending != null
+                        && ending.leftovers() != null
+                        && ending.leftovers().contracted());
     }
 
     /** Agents and gates advise a way back without knowing whether it is open. */
     public Blocker withAdviceThatWorks(Blocker delay) {
-        if (delay.code().equals(Blocker.MIRROR_UNAVAILABLE) && dataset.moving() && !isPastRollback() && hasLostSight()) {
+        if (delay.code().equals(Blocker.MIRROR_UNAVAILABLE)
+                && dataset.moving()
+                && !isPastRollback()
+                && hasLostSight()) {
             // A detach would wait for the old server, and then leave one copy though both stores may be back.
             return Blocker.of(delay.code(), delay.message(), "bring both stores back, with an agent");
         }
@@ -152,23 +157,34 @@ if (isPastRollback()) {
     /** Their records are whole, but their clients and listeners have not been told. A server keeps one count for all of its links. */
     public Optional<String> lostCommits() {
         List<String> servers = dataset.shards().stream()
-.filter(_ -> dataset.moving())
+                .filter(_ -> dataset.moving())
                 .filter(link -> ofMigration(link)
                         .filter(heard -> heard.figures().lostCommits() > 0)
                         .isPresent())
-                .map(link -> dataset.running().move().store().shardName(dataset.slicing().link(link.number()).to()))
-.distinct().sorted().toList(); return servers.isEmpty()
+                .map(link -> dataset.running()
+                        .move()
+                        .store()
+                        .shardName(dataset.slicing().link(link.number()).to()))
+                .distinct()
+                .sorted()
+                .toList();
+        return servers.isEmpty()
                 ? Optional.empty()
-                : Optional.of(
-                        (servers.size() > 1 ? "each of " : "") + ShardBlockers.names(servers) + " has lost a commit that the old store had"
-                                + " taken. Its records have been copied from there, its client was told that the outcome is"
-                                + " unknown, and any NOTIFY of it was not sent");
+                : Optional.of((servers.size() > 1 ? "each of " : "") + ShardBlockers.names(servers)
+                        + " has lost a commit that the old store had"
+                        + " taken. Its records have been copied from there, its client was told that the outcome is"
+                        + " unknown, and any NOTIFY of it was not sent");
     }
 
     /** Whether some shard, in a move some old server, is not being looked at. Every way back needs those. */
-    public boolean hasLostSight() { if (lostSight == null) { lostSight = dataset.shards().stream()
-                .flatMap(shard -> heard(shard).stream())
-                .anyMatch(heard -> !heard.recent() || heard.reach() == Progress.Reach.NONE); } return lostSight; }
+    public boolean hasLostSight() {
+        if (lostSight == null) {
+            lostSight = dataset.shards().stream()
+                    .flatMap(shard -> heard(shard).stream())
+                    .anyMatch(heard -> !heard.recent() || heard.reach() == Progress.Reach.NONE);
+        }
+        return lostSight;
+    }
 
     /** An index's round reads only what was written since the last, and yet vouches for all once it has ended. */
     public long verifiedRecords() {
@@ -281,7 +297,11 @@ if (isPastRollback()) {
                     : List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
         }
         return Stream.concat(
-                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).map(this::withAdviceThatWorks).stream(),
+                        recent
+                                .map(ShardProgress::waiting)
+                                .filter(blocker -> !isHalt(blocker))
+                                .map(this::withAdviceThatWorks)
+                                .stream(),
                         recent.map(ShardProgress::slowed).map(reason -> Blocker.of("slowed", reason, "")).stream())
                 .toList();
     }

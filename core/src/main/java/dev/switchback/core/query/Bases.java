@@ -21,7 +21,12 @@ public final class Bases {
                 .or(() -> state.search()
                         .named(name)
                         .flatMap(index -> Optional.ofNullable(index.own())
-                                .map(own -> new Basis(own.layout().id(), epoch(state, index), own.verifyRound(), index.migration() != null && index.running().approved()))
+                                .map(own -> new Basis(
+                                        own.layout().id(),
+                                        epoch(state, index),
+                                        own.verifyRound(),
+                                        index.migration() != null
+                                                && index.running().approved()))
                                 .or(() -> Optional.ofNullable(index.migration())
                                         .map(first -> of(first, epoch(state, index))))));
     }

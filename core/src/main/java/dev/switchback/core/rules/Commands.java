@@ -90,8 +90,16 @@ final class Commands {
         if (outcome instanceof Outcome.Accepted(CommandReply reply)) {
             if (reply.changed()) {
                 draft.audit(request.actor(), label.action(), label.subject(), reply.epoch(), reply.message());
-                String rebuild = IndexVerbs.rebuildSteered(state, draft.state(), label.subject()).orElse(null);
-if (rebuild != null) { draft.audit(request.actor(), label.action(), rebuild, reply.epoch(), "by its index: " + reply.message()); }
+                String rebuild = IndexVerbs.rebuildSteered(state, draft.state(), label.subject())
+                        .orElse(null);
+                if (rebuild != null) {
+                    draft.audit(
+                            request.actor(),
+                            label.action(),
+                            rebuild,
+                            reply.epoch(),
+                            "by its index: " + reply.message());
+                }
                 if (WRITING_A_PLAN.contains(label.action())) {
                     Authors.note(draft, state, label.subject(), request.actor());
                 }

@@ -33,7 +33,8 @@ record Advice(State state, Instant now) {
     /** Those of the delays under which a shard's last facts may no longer hold. */
     List<Blocker> outages(List<Blocker> delays) {
         return delays.stream()
-                .filter(delay -> SHARD_IS_DOWN.contains(delay.code()) || (delay.code().equals("silent") && !state.agents().isEmpty()))
+                .filter(delay -> SHARD_IS_DOWN.contains(delay.code())
+                        || (delay.code().equals("silent") && !state.agents().isEmpty()))
                 .toList();
     }
 

@@ -101,7 +101,9 @@ public final class Details {
     }
 
     private static Gate openOnlyInSight(Gate gate, List<Blocker> outages) {
-        return gate.verdict() == Verdict.OPEN && !outages.isEmpty() ? new Gate(gate.command(), Verdict.BLOCKED, "", outages) : gate;
+        return gate.verdict() == Verdict.OPEN && !outages.isEmpty()
+                ? new Gate(gate.command(), Verdict.BLOCKED, "", outages)
+                : gate;
     }
 
     private Gate gate(String verb, Command command) {

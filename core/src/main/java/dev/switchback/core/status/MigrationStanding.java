@@ -72,7 +72,7 @@ public final class MigrationStanding {
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
     public List<Blocker> blockers(State state, Instant now) {
         if (migration.removing() || isPastVerdicts()) {
- return List.of();
+            return List.of();
         }
         if (isDetached()) {
             return phase() == Phase.DETACHED ? List.of(Detaches.blocker(dataset)) : List.of();

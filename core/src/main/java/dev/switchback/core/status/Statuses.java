@@ -127,7 +127,7 @@ public final class Statuses {
             next = Next.detach(migration.name());
         }
         Gates.addOtherCodes(blockers, standing.blockers(state, now));
-        
+
         return new MigrationStatus(
                 migration.name(),
                 dataset.name(),
@@ -149,9 +149,9 @@ public final class Statuses {
                 migration.orders().throttle(),
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
                 blockers.stream().map(work::withAdviceThatWorks).toList(),
-FreezeGate.waiting(state, held, work.waiting()),
-work.hasLostSight() ? null : new Advice(state, now).vet(next, work.delays()),
-standing.unwrappedWriters(),
+                FreezeGate.waiting(state, held, work.waiting()),
+                work.hasLostSight() ? null : new Advice(state, now).vet(next, work.delays()),
+                standing.unwrappedWriters(),
                 Stream.concat(standing.notes(state).stream(), work.lostCommits().stream())
                         .toList(),
                 null,
@@ -288,7 +288,7 @@ standing.unwrappedWriters(),
                 List.copyOf(blockers),
                 FreezeGate.waiting(state, held, work.waiting()),
                 work.hasLostSight() ? null : new Advice(state, now).vet(next, work.delays()),
-List.of(),
+                List.of(),
                 facts.notes(),
                 facts.summary(),
                 null,

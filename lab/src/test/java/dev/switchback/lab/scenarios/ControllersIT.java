@@ -124,7 +124,11 @@ class ControllersIT extends OperationsScenario {
         assertThat(refused("contract", "--yes").codes()).contains("not_approved");
         load.checkpoint(Layouts.BOTH);
 
-        finish(); lost = status().epoch(); restoreControllers(backup); assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost); refused("rollback");
+        finish();
+        lost = status().epoch();
+        restoreControllers(backup);
+        assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost);
+        refused("rollback");
         letWritesThrough();
         assertThat(load.check(Layouts.NEW)).isEmpty();
     }
@@ -150,8 +154,8 @@ class ControllersIT extends OperationsScenario {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken(boolean restarting) {
+    @ValueSource(booleans = {false, true})
+    void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken(boolean restarting) {
         String secret = operator.run("tokens", "add", migration, "--role", "application,viewer")
                 .output()
                 .replaceFirst("(?s).*(sbt_\\w+).*", "$1");

@@ -1,6 +1,5 @@
 package dev.switchback.lab.scenarios;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
@@ -11,9 +10,9 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under load, a shard fails over to a real standby that its URL lists, and then back to one that it does not. */
 class FailoverIT extends OperationsScenario {
@@ -73,8 +72,8 @@ class FailoverIT extends OperationsScenario {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary(boolean agentsRestart) {
+    @ValueSource(booleans = {false, true})
+    void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary(boolean agentsRestart) {
         putUntilAcknowledged(ANN, 1);
         cluster.kill(SPARE);
         Standby standby = Standby.cutOffFrom(cluster, SPARE, SHARD);
@@ -86,8 +85,10 @@ void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary(b
         operator.run("readdress", SHARD, url(address("spare")));
         putUntilAcknowledged(ANN, 2);
 
-        if (agentsRestart) { cluster.kill("agent-0", "agent-1"); }
-restoreControllers(backup);
+        if (agentsRestart) {
+            cluster.kill("agent-0", "agent-1");
+        }
+        restoreControllers(backup);
 
         await("the state is reconciled", () -> operator.run("history").output().contains("reconciled"));
         assertThat(firstAnswer(() -> records.get(ANN)).expect(200).json().findValuesAsString("gross"))

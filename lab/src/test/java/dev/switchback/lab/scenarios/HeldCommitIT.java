@@ -66,7 +66,9 @@ class HeldCommitIT extends MoveScenario {
         writer.join();
         asked.join();
 
-        awaitStatus("it tells of the loss", status -> status.notes().toString().contains(Side.NEW.server + " has lost a commit"));
+        awaitStatus(
+                "it tells of the loss",
+                status -> status.notes().toString().contains(Side.NEW.server + " has lost a commit"));
         expectPayInBothStores(ANN, "2");
         putUntilAcknowledged(ANN, 3);
         run("rollback");

@@ -31,6 +31,7 @@ class MoveConsoleIT extends MoveScenario {
             }
             cluster.restartWhatIsDown();
         }
+        browser.awaitText(".answer.good", "Roll back hands all traffic");
         awaitRest();
     }
 
@@ -53,7 +54,10 @@ class MoveConsoleIT extends MoveScenario {
         browser.click("#cutover");
         browser.awaitText("#dialog-preview .warn", "A handoff ends 1 session");
         browser.click("#dialog-cancel");
-        assertThat(browser.script("const right = (of) => document.querySelector(of).getBoundingClientRect().right; return right('#sessions .warn') <= right('#sessions')")).isEqualTo(true);
+        assertThat(
+                        browser.script(
+                                "const right = (of) => document.querySelector(of).getBoundingClientRect().right; return right('#sessions .warn') <= right('#sessions')"))
+                .isEqualTo(true);
         browser.awaitText(".answer:last-child", "switchback rollback --all " + migration);
 
         cluster.kill(Side.NEW.server);
@@ -77,7 +81,8 @@ class MoveConsoleIT extends MoveScenario {
             browser.awaitText("[data-gate=cutover] .pill", "open");
             cluster.kill(victims);
             browser.awaitText("[data-gate=cutover] .pill", "blocked");
-            assertThat(operator.run("status", migration, "--why").output()).doesNotContain("cutover: open", "switchback cutover");
+            assertThat(operator.run("status", migration, "--why").output())
+                    .doesNotContain("cutover: open", "switchback cutover");
             cluster.restartWhatIsDown();
         }
 
@@ -85,7 +90,8 @@ class MoveConsoleIT extends MoveScenario {
         cluster.kill(Side.NEW.server);
         run("rollback", "--detach");
         browser.awaitText("#title", "detached");
-        assertThat(browser.text(".answer:last-child code")).isEqualTo("switchback rollback --all --detach " + migration);
+        assertThat(browser.text(".answer:last-child code"))
+                .isEqualTo("switchback rollback --all --detach " + migration);
         cluster.restartWhatIsDown();
         browser.expectNoComplaints();
     }

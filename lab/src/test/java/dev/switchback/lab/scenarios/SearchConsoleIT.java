@@ -1,10 +1,10 @@
 package dev.switchback.lab.scenarios;
 
-import org.assertj.core.api.SoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 
 /** The console on an index, its first build and its rebuild. */

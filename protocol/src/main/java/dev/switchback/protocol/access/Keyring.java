@@ -3,7 +3,6 @@ package dev.switchback.protocol.access;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,8 +24,6 @@ public final class Keyring {
     public Set<String> live() {
         return byHash.keySet().stream().filter(hash -> holding(hash) != null).collect(Collectors.toSet());
     }
-
-    
 
     public @Nullable Token find(String secret) {
         return holding(Token.hashOf(secret));

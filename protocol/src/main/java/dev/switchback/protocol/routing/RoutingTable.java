@@ -1,6 +1,5 @@
 package dev.switchback.protocol.routing;
 
-import java.util.Set;
 import dev.switchback.protocol.Past;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.access.Token;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,12 @@ public record RoutingTable(
 
     public RoutingTable withOnlySecrets(Set<String> hashes) {
         List<Token> left = tokens.stream()
-                .map(token -> new Token(token.name(), token.roles(), token.secrets().stream().filter(secret -> hashes.contains(secret.hash())).toList()))
+                .map(token -> new Token(
+                        token.name(),
+                        token.roles(),
+                        token.secrets().stream()
+                                .filter(secret -> hashes.contains(secret.hash()))
+                                .toList()))
                 .toList();
         return new RoutingTable(revision, datasets, services, indexes, left, stores, changes);
     }

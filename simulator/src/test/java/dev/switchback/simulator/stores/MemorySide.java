@@ -39,9 +39,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
 
     /** The simulated controllers forget nothing, so no link outlives its move for long. */
     @Override
-    public Optional<Epoch> epochSinceTheEnd() { return Optional.empty(); }
+    public Optional<Epoch> epochSinceTheEnd() {
+        return Optional.empty();
+    }
 
-    @Override public Fences fences() {
+    @Override
+    public Fences fences() {
         return new MemoryFences(this);
     }
 

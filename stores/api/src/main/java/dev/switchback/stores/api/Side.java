@@ -1,7 +1,7 @@
 package dev.switchback.stores.api;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.List;
 import java.util.Optional;

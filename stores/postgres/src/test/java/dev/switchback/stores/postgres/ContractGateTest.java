@@ -7,6 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -102,6 +103,25 @@ class ContractGateTest {
                     .singleElement()
                     .asString()
                     .contains("view summary");
+        }
+    }
+
+    @Test
+    void aTableThatATriggerNamesInAStringThatItRunsIsInUse() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, TABLES).adopt().migrate(TO_GOODS)) {
+            for (String statement : List.of(
+                    "'SELECT count(*) FROM items WHERE code = ''a'''", "format('SELECT count(*) FROM %I', 'items')")) {
+                rig.database.alter(ON_SALES.formatted("EXECUTE " + statement + " INTO NEW.items"));
+                assertThat(rig.mirror().contractBlockers())
+                        .extracting(Blocker::code)
+                        .contains("dependents");
+            }
+
+            rig.database.alter(
+                    ON_SALES.formatted("EXECUTE format('SELECT %I, $1 FROM %I', 'items', 'sales') USING 'from items'"));
+            assertThat(rig.mirror().contractBlockers())
+                    .extracting(Blocker::code)
+                    .doesNotContain("dependents");
         }
     }
 

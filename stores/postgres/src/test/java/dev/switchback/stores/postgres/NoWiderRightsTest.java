@@ -91,15 +91,17 @@ class NoWiderRightsTest {
                 CREATE TYPE hr."Grade" AS ENUM ('a');
                 CREATE DOMAIN hr.cents AS integer;
                 CREATE FUNCTION hr.least_pay(integer) RETURNS integer IMMUTABLE RETURN 1;
+                CREATE FUNCTION hr.least_pay(text) RETURNS integer IMMUTABLE RETURN 2;
+                GRANT EXECUTE ON FUNCTION hr.least_pay(text) TO application;
                 GRANT USAGE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr.cents TO application;
-                CREATE TABLE hr.pay (id integer PRIMARY KEY, grade hr."Grade", pay hr.cents DEFAULT hr.least_pay(1))""", Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}"))) {
+                CREATE TABLE hr.pay (id integer PRIMARY KEY, grade hr."Grade", pay hr.cents DEFAULT hr.least_pay(1) + hr.least_pay('a'))""", Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}"))) {
             Database next =
                     rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
             next.alter(DEFAULTS + Names.of(Fixtures.DATASET).template().fill("""
                     ALTER DEFAULT PRIVILEGES GRANT ALL ON TYPES TO application;
                     CREATE SCHEMA theirs; CREATE TYPE theirs."Grade" AS ENUM (); CREATE FUNCTION hr.theirs() RETURNS integer RETURN 1;
                     GRANT CREATE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr."Grade" TO application;
-                    GRANT EXECUTE ON FUNCTION hr.least_pay TO application;
+                    GRANT EXECUTE ON FUNCTION hr.least_pay(integer) TO application;
                     SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
 
             String revokes = """

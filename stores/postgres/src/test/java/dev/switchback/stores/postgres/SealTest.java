@@ -148,10 +148,13 @@ class SealTest {
     void anUpgradeEndsThePassButForTransactionsUnderWay() throws SQLException {
         String stolen = next.texts(NAMES.fill("SELECT pass FROM ${move}.pass")).getFirst();
         try (HeldSession underWay = begin("UPDATE accounts SET balance = 5")) {
-            next.alter(NAMES.render("schema/move_3_pass") + NAMES.fill("; UPDATE ${move}.former_pass SET begun_before = begun_before - interval '1 min'"));
+            next.alter(NAMES.render("schema/move_3_pass")
+                    + NAMES.fill("; UPDATE ${move}.former_pass SET begun_before = begun_before - interval '1 min'"));
             assertThat(underWay.commit()).isInstanceOf(Verdict.Yes.class);
         }
-        assertFails("42501", () -> begin(NAMES.fill("UPDATE accounts SET balance = 6; SELECT ${sql}.seal(0, '" + stolen + "')")));
+        assertFails(
+                "42501",
+                () -> begin(NAMES.fill("UPDATE accounts SET balance = 6; SELECT ${sql}.seal(0, '" + stolen + "')")));
     }
 
     @Test

@@ -3,10 +3,13 @@ package dev.switchback.stores.postgres.catalog;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,6 +17,8 @@ import java.util.stream.Stream;
 /** The triggers, defaults, checks, policies and views that would fail once contract had dropped a table that their functions use. */
 record UnrecordedUses(Session session, List<String> dropped) {
     private static final String NAME = "(?:(?:\"[^\"]++\")++|[\\p{L}_][\\p{L}\\p{N}_$]*+)";
+
+    private static final Pattern PLACE = Pattern.compile("%[IsL]");
 
     /** No flag skips the gate, so a name counts only where SQL wants a table, and not as a column or a variable. */
     private static final Pattern TABLE = Pattern.compile(
@@ -97,11 +102,40 @@ record UnrecordedUses(Session session, List<String> dropped) {
 
     private static String[] tablesIn(String body) {
         return SqlText.statements(body).stream()
+                .flatMap(statement -> Stream.concat(
+                        Stream.of(statement),
+                        SqlText.statements(executed(statement.stream()
+                                        .map(each -> each.text())
+                                        .toList()))
+                                .stream()))
                 .map(lexemes -> SqlText.joined(lexemes.stream()
                         .filter(each -> !each.text().endsWith("'"))
                         .toList()))
                 .flatMap(statement -> TABLE.matcher(statement).results())
                 .map(table -> table.group("name"))
                 .toArray(String[]::new);
+    }
+
+    /** What an EXECUTE runs, if that begins with a string. Those arguments of format that are strings are put in their places. */
+    private static String executed(List<String> words) {
+        List<String> rest = words.stream()
+                .dropWhile(word -> !word.equalsIgnoreCase("EXECUTE"))
+                .skip(1)
+                .toList();
+        boolean formatted = rest.size() > 2 && rest.getFirst().equalsIgnoreCase("format");
+        Deque<String> strings = rest.stream()
+                .skip(formatted ? 2 : 0)
+                .filter(word -> !word.equals(","))
+                .takeWhile(word -> word.startsWith("'") && word.length() > 1)
+                .map(word -> word.substring(1, word.length() - 1).replace("''", "'"))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        // What is joined on may be the rest of a name.
+        String more = rest.stream().skip(1).limit(1).anyMatch(word -> word.startsWith("|")) ? "$0" : "";
+        return strings.isEmpty()
+                ? ""
+                : PLACE.matcher(strings.remove() + more)
+                        .replaceAll(place -> Matcher.quoteReplacement(Optional.ofNullable(strings.poll())
+                                .filter(_ -> !place.group().equals("%L"))
+                                .orElse("$0")));
     }
 }

@@ -39,7 +39,16 @@ record DefaultGrants(Session session, Names names, Move move) {
                                     && !Collections.disjoint(words, CREATED_AS.getOrDefault(kind, Set.of())));
         }
 
-        Set<String> words() {
+        /** Overloads share a name, and not their rights. */
+        boolean isGivenBy(List<String> grant) {
+            return grant.containsAll(words())
+                    && (!kind.equals("ROUTINE")
+                            || Collections.indexOfSubList(
+                                            grant, wordsOf(identity).getFirst())
+                                    >= 0);
+        }
+
+        private Set<String> words() {
             return Stream.of(kind, name, privilege, grantee)
                     .filter(word -> !word.isEmpty())
                     .map(DefaultGrants::folded)
@@ -61,7 +70,7 @@ record DefaultGrants(Session session, Names names, Move move) {
         if (design.demands() != null) {
             return Optional.empty();
         }
-        List<Set<String>> granted = grants(design);
+        List<List<String>> granted = grants(design);
         List<Set<String>> creations = creations(design);
         List<String> extra = session
                 .records(new SqlTemplate().render("move/default_grants"), Right.class, (Object)
@@ -69,7 +78,7 @@ record DefaultGrants(Session session, Names names, Move move) {
                                 .toArray(String[]::new))
                 .stream()
                 .filter(right -> right.isOnWhatWasMade(creations))
-                .filter(right -> granted.stream().noneMatch(grant -> grant.containsAll(right.words())))
+                .filter(right -> granted.stream().noneMatch(right::isGivenBy))
                 .map(Right::revoke)
                 .toList();
         return extra.isEmpty()
@@ -83,15 +92,20 @@ record DefaultGrants(Session session, Names names, Move move) {
     }
 
     /** The words of each GRANT that the new store has been given. */
-    private List<Set<String>> grants(MoveSchema design) {
+    private List<List<String>> grants(MoveSchema design) {
         Stream<String> amended = Alteration.of(move.amendment()).redefinitions().stream()
                 .filter(each -> each.key().kind().equals("rights for"))
                 .map(each -> Objects.toString(each.definition(), ""));
         return Stream.concat(Stream.of(design.create()), amended)
-                .flatMap(script -> SqlText.statements(script).stream())
-                .filter(statement -> statement.getFirst().text().equalsIgnoreCase("GRANT"))
+                .flatMap(script -> wordsOf(script).stream())
+                .filter(words -> words.getFirst().equals("grant"))
+                .toList();
+    }
+
+    private static List<List<String>> wordsOf(String script) {
+        return SqlText.statements(script).stream()
                 .map(statement ->
-                        statement.stream().map(word -> unquoted(word.text())).collect(Collectors.toSet()))
+                        statement.stream().map(word -> unquoted(word.text())).toList())
                 .toList();
     }
 

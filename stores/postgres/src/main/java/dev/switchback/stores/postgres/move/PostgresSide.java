@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Copies;
@@ -72,16 +72,21 @@ public record PostgresSide(
 
     @Override
     public Optional<Epoch> epochSinceTheEnd() {
-        return datasetShard.installed()
-                .filter(held -> !held.moving() && held.mirror() == null && held.layout().equals(move.layout().id()))
+        return datasetShard
+                .installed()
+                .filter(held -> !held.moving()
+                        && held.mirror() == null
+                        && held.layout().equals(move.layout().id()))
                 .map(_ -> {
                     try (Session session = datasetShard.server().background()) {
-                        return new Epoch(session.number(datasetShard.names().template().fill("SELECT max(epoch) FROM ${state}.fences")));
+                        return new Epoch(session.number(
+                                datasetShard.names().template().fill("SELECT max(epoch) FROM ${state}.fences")));
                     }
                 });
     }
 
-    @Override public Fences fences() {
+    @Override
+    public Fences fences() {
         return new PostgresFences(this);
     }
 
