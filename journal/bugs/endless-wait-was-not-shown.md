@@ -6,7 +6,10 @@ An agent told of only two kinds of "not ready", and of a lock only if it could n
 to run `rollback --all`, which is refused just then.
 
 ## Fix
-Any wait shows as `held_up`, with its reason, after 15 tries in a row, or 15 s behind a lock. A rejected record has advice of its own.
+Any wait shows as `no_progress`, with its reason, after 15 tries in a row, or 15 s behind a lock. A rejected record has advice of its own.
 
 ## Test
 `TroubleTest.anyWaitThatDoesNotEndIsTold`, which failed without the fix. The lock's case has none, since it would take 15 s. There is no cost.
+
+## What failed on the way
+At first it showed as `held_up`, which comes before all else in a readmit. So "one of the stores has yet to take in an amendment" hid why that store could not. It now comes last.

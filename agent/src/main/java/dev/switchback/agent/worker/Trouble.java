@@ -25,6 +25,9 @@ public final class Trouble {
     /** Chunks give way to writers all the time. Only a run of them with no progress between is worth telling. */
     private static final int YIELDS_THAT_COUNT = 20;
 
+    /** It says the least, and any other trouble may be its cause. */
+    static final String NO_PROGRESS = "no_progress";
+
     /** About ten seconds. Most waits end sooner, and by themselves. */
     private static final int WAITS_THAT_COUNT = 15;
 
@@ -149,7 +152,7 @@ public final class Trouble {
 
     static Blocker gettingNoFurther(StoreException wait) {
         return Blocker.of(
-                "held_up",
+                NO_PROGRESS,
                 "a step gets no further: " + wait.getMessage(),
                 "it is tried again; see that every store, agent and controller is up, and end any long transaction there");
     }

@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import java.util.Comparator;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.stores.api.Watch;
@@ -121,6 +122,7 @@ public final class WorkerLoops implements AutoCloseable {
         Object current = orders.get();
         return troubles.stream()
                 .flatMap(trouble -> trouble.under(current).stream())
+                .sorted(Comparator.comparing(blocker -> blocker.code().equals(Trouble.NO_PROGRESS)))
                 .findFirst();
     }
 

@@ -1,5 +1,8 @@
 package dev.switchback.agent.worker;
 
+import java.util.Optional;
+import java.util.List;
+import dev.switchback.protocol.Blocker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +49,20 @@ class TroubleTest {
         }
 
         assertThat(trouble.under("orders").orElseThrow().message()).contains("a commit that does not end");
+    }
+
+    @Test
+    void butItHidesNoOtherLoopsFailure() throws InterruptedException {
+        try (WorkerLoops loops = new WorkerLoops("shard", () -> "orders")) {
+            Blocker cause = Blocker.of("step_failed", "a role is missing", "create it");
+            for (Blocker blocker : List.of(Trouble.gettingNoFurther(StoreException.notReady("it waits")), cause)) {
+                Trouble ofLoop = loops.newTrouble();
+                ofLoop.watch("orders", () -> {});
+                ofLoop.waitFor(Optional.of(blocker));
+            }
+
+            assertThat(loops.trouble()).contains(cause);
+        }
     }
 
     private String failWith(StoreException.Kind kind) throws InterruptedException {
