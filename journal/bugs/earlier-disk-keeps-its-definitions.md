@@ -24,3 +24,11 @@ A change that is made after `amend` has looked, on a server that restarts before
 
 ## What failed on the way
 The first try took the rules from the list that `amend` already had, and the test still failed. A table that the migration replaces is not on that list, because contract takes its new rules along.
+
+## Later: a rule that was changed by hand in both stores
+An amendment has no statement for such a rule, so an earlier disk stayed closed. A restarted server now drops its own and builds the amended one, which still fails if the disk's rows break it.
+`MissedAmendmentsTest.aForeignKeyAndACheckThatWereChangedInBothStoresAreMadeAgain` timed out without that.
+
+## Still open: a change after `amend` has looked
+Two ways to tell it from an earlier disk's definition were weighed, and neither was built. The journal's marks cannot, since DDL moves none. The amendment could record how far each shard's WAL had come, but that says nothing after
+a dump is restored, and a disk that has served since its restore may pass that place again.

@@ -16,3 +16,6 @@ if that key is in one of the dataset's own tables: its cascade stays within the 
 
 ## Cost
 One more small query for each landing in the new store. Not measured. A swap that has no spare value is still a misfit for as long as the keys stay.
+
+## What failed on the way
+The first test had a dataset, and passed while the tester's check still failed. A group's rows are stored by other functions, which had never parked a value, in a readmit either. Both now share `park_value`.

@@ -29,12 +29,20 @@ partition comes by a write, which a readmit sends. The note is a redefinition wi
 `MissedAmendmentsTest`. The three tests of these cases failed without the fix. A fourth holds that a partition which was detached and attached again keeps its records.
 
 ## Cost
-A disk from before a rename waits for the operator. So does one whose dropped partition has a successor that was written to before its amendment.
+A disk waits for the operator if its partition has a successor with other bounds, which came with rows.
 Such a disk reads the catalog's facts once more under the lock; unmeasured.
 
 ## What failed on the way
 Telling a rename by OIDs was rejected, since a dump changes them. So was telling a new table from an attached one by the catalog's `xmin`: a script
 may create, load and attach in one transaction.
 
-From reading, two cases stay. A partition that is made again under its name, and written to before it is amended, looks like one that was attached again:
-the disk keeps its rows, and `verify` reports them. And a disk stays closed if rows of a table that keeps its partitions refer to the dropped one.
+## Later: two more cases open unaided
+Since then a readmit [compares an earlier disk whole](earlier-disk-judged-by-versions.md), so it no longer matters whether two partitions are one table.
+
+- A partition that is to go takes the name of a missing one with the same bounds. If that was another table, the comparison gives it the right rows, and saves its own.
+- Records that refer to a partition which is to go are saved and taken out first. Each must have been written since, so the readmit sends it again. That is not done if further records refer to them in turn,
+  or if a trigger that stays would hear of it.
+
+`MissedAmendmentsTest.aPartitionThatWasRenamedIsNotTakenForDropped` and `rowsThatReferredToADroppedPartitionComeBackAsTheyWereLeft` timed out without this. The first used to expect the wait, which the case after it now holds.
+The first try told a rename by the names of the partition's indexes. It never matched, since an amendment does not list the rules that a partition inherits.
+The second test also showed that a whole database took any partition that was set aside for a new table, and stayed closed. There it now goes to a schema that no group includes.

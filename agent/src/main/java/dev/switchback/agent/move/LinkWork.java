@@ -334,6 +334,8 @@ public final class LinkWork implements ShardOrLink {
         }
         ends.next().side().addRules(orders, attempt);
         ends.old().side().addRules(orders, attempt);
+        // Only by that does a readmit know a disk from before the amendment for the earlier one.
+        new LinkMarks(ends).mark();
     }
 
     /** Settles what direct SQL has written, and what a writer or an agent left behind when it crashed. */

@@ -1,12 +1,12 @@
 package dev.switchback.agent.worker;
 
-import java.util.Optional;
-import java.util.List;
-import dev.switchback.protocol.Blocker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class TroubleTest {

@@ -22,10 +22,12 @@ class LateKeysTest {
     private static final String KEYS =
             "SELECT conname FROM pg_constraint WHERE contype = 'f' AND connamespace = 'public'::regnamespace";
 
-    private static MoveRig people() throws SQLException {
-        return new MoveRig("""
+    private static final String PEOPLE = """
                 CREATE TABLE people (id integer PRIMARY KEY, mail text UNIQUE, boss text CONSTRAINT led REFERENCES people (mail) ON DELETE CASCADE ON UPDATE CASCADE);
-                INSERT INTO people VALUES (1, 'a', NULL), (2, 'b', NULL), (3, 'c', 'a')""", Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
+                INSERT INTO people VALUES (1, 'a', NULL), (2, 'b', NULL), (3, 'c', 'a')""";
+
+    private static MoveRig people() throws SQLException {
+        return new MoveRig(PEOPLE, Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
     }
 
     private static void assertBothHave(MoveRig rig, String query, String... rows) throws SQLException {
@@ -185,9 +187,13 @@ class LateKeysTest {
         }
     }
 
-    @Test
-    void aMirrorThatHasThemTakesASwapOfUniqueValues() throws SQLException {
-        try (MoveRig rig = people().start().fill().cutOver();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMirrorThatHasThemTakesASwapOfUniqueValues(boolean asAGroup) throws SQLException {
+        try (MoveRig rig = (asAGroup ? MoveRig.ofGroup(PEOPLE) : people())
+                        .start()
+                        .fill()
+                        .cutOver();
                 Connection dump = rig.next.getFirst().connectApplication()) {
             Database.execute(dump, "BEGIN; SELECT FROM people");
 

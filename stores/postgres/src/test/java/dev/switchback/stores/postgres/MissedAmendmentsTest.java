@@ -25,13 +25,82 @@ class MissedAmendmentsTest {
             amendBoth(rig, "ALTER TABLE early RENAME TO filled");
             amendBoth(rig, "ALTER TABLE filled RENAME TO sealed");
 
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+
+            assertThat(rig.old.texts("SELECT tableoid::regclass || ' ' || id FROM logs ORDER BY id"))
+                    .containsExactly("sealed 1", "late 11");
+            assertThat(rig.records()).hasSize(2);
+        }
+    }
+
+    @Test
+    void oneWhoseBoundsChangedTooWaitsForTheOperator() throws SQLException {
+        try (MoveRig rig = logs()) {
+            String renames = """
+                    ALTER TABLE early RENAME TO sealed; ALTER TABLE logs DETACH PARTITION sealed;
+                    ALTER TABLE logs ATTACH PARTITION sealed FOR VALUES FROM (0) TO (5)""";
+            Database.Backup backup = rig.backUp(rig.old);
+            amendBoth(rig, renames);
+
             backup.restore();
             rig.readmit().awaitWaiting("may be the same table");
 
             assertThat(rig.old.texts("SELECT id FROM logs ORDER BY id")).containsExactly("1", "11");
-            rig.old.alter("ALTER TABLE early RENAME TO sealed");
+            rig.old.alter(renames);
             assertThat(rig.awaitRoutes().verify().faults()).isEmpty();
             assertThat(rig.records()).hasSize(2);
+        }
+    }
+
+    @Test
+    void anotherTableInItsPlaceHasItsOwnRows() throws SQLException {
+        try (MoveRig rig = logs()) {
+            Database.Backup backup = rig.awaitMark().backUp(rig.old);
+            amendBoth(rig, """
+                    DROP TABLE early; CREATE TABLE loaded (LIKE logs); INSERT INTO loaded VALUES (2);
+                    ALTER TABLE logs ATTACH PARTITION loaded FOR VALUES FROM (0) TO (10)""");
+
+            rig.restore(backup);
+
+            assertThat(rig.old.texts("SELECT id FROM logs ORDER BY id")).containsExactly("2", "11");
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void rowsThatReferredToADroppedPartitionComeBackAsTheyWereLeft() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(LOGS + """
+                CREATE TABLE notes (id integer PRIMARY KEY, log integer REFERENCES logs);
+                INSERT INTO notes VALUES (1, 1), (2, 1), (3, 11)""")) {
+            Database.Backup backup = rig.start().fill().backUp(rig.old);
+            Rig.served(rig.wrapped("DELETE FROM notes WHERE id = 1; UPDATE notes SET log = 11 WHERE id = 2"));
+            amendBoth(rig, "ALTER TABLE logs DETACH PARTITION early; DROP TABLE early");
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+
+            assertThat(rig.old.rowsOf(List.of("logs", "notes")))
+                    .containsExactlyInAnyOrder("logs(11)", "notes(2,11)", "notes(3,11)");
+        }
+    }
+
+    @Test
+    void aForeignKeyAndACheckThatWereChangedInBothStoresAreMadeAgain() throws SQLException {
+        String rules =
+                "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'notes'::regclass ORDER BY 1";
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE logs (id integer PRIMARY KEY); INSERT INTO logs VALUES (1);
+                CREATE TABLE notes (id integer PRIMARY KEY CONSTRAINT few CHECK (id < 9), log integer CONSTRAINT of_log REFERENCES logs);
+                INSERT INTO notes VALUES (1, 1)""")) {
+            Database.Backup backup = rig.start().fill().cutOver().backUp(rig.old);
+            amendBoth(
+                    rig,
+                    "ALTER TABLE notes DROP CONSTRAINT of_log, ADD CONSTRAINT of_log FOREIGN KEY (log) REFERENCES logs ON DELETE CASCADE");
+            amendBoth(rig, "ALTER TABLE notes DROP CONSTRAINT few, ADD CONSTRAINT few CHECK (id < 99)");
+            List<String> amended = rig.old.texts(rules);
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+
+            assertThat(rig.old.texts(rules)).isEqualTo(amended);
         }
     }
 

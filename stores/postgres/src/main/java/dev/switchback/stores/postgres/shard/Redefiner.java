@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
@@ -83,13 +84,13 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
             DatasetShard datasetShard,
             Installed installed,
             LockAttempt attempt,
-            boolean inAMove,
+            @Nullable Move move,
             List<Redefinition> drops) {
         if (!wanted.stream().allMatch(this::comesFirst)) {
             datasetShard.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
                 String lock = datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt) + droppingIdleKeys();
-                if (inAMove && Facts.areKept(session, names)) {
-                    new StalePartitions(session, names, wanted).setAside(lock);
+                if (move != null && Facts.areKept(session, names)) {
+                    new StalePartitions(session, names, wanted).setAside(lock, move);
                 }
                 droppingOutdated(session, drops).give(session, each -> !comesFirst(each), lock);
                 session.commit("");
@@ -162,6 +163,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
                 .map(each -> newPartitions.contains(each.key().holder()) ? each.builtAtOnce() : each)
                 .filter(each -> !before.containsKey(each.key())
                         || before.get(each.key()).amendment() < each.amendment())
+                .map(each -> rebuiltIfOutdated(session, each, before.get(each.key())))
                 .toList();
         List<Redefinition> toMake =
                 due.stream().filter(each -> mustMake(each, before)).toList();
@@ -199,6 +201,25 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
                 each.key().name(),
                 each.amendment(),
                 each.make()));
+    }
+
+    /** Every shard had been given such a rule by hand when amend looked, so one that has another under its name is on an earlier disk. */
+    private Redefinition rebuiltIfOutdated(Session session, Redefinition each, @Nullable Held held) {
+        String build = each.built().make();
+        if (!overrules
+                || each.make() != null
+                || build == null
+                || held == null
+                || held.definition() == null
+                || isAsWanted(each, held)) {
+            return each;
+        }
+        FactKey key = each.key();
+        String drop = session.texts(
+                        names.template().render("shard/changes#unmake"), key.holder(), key.kind(), key.name())
+                .getFirst();
+        return new Redefinition(
+                each.amendment(), each.inOldStore(), key, each.root(), each.definition(), drop + build, false);
     }
 
     /** It must go with the new store's tables if the move is removed. */

@@ -113,7 +113,7 @@ public record Regeneration(
             // Each old shard had the amended rules when amend looked, so one that differs is on an earlier disk.
             List<Redefinition> drops =
                     move != null && move.isOld() ? Alteration.of(amendment).dropsOfRebuiltRules() : List.of();
-            redefiner.giveTheRest(datasetShard, installed, attempt, move != null, drops);
+            redefiner.giveTheRest(datasetShard, installed, attempt, move, drops);
             Carry carry;
             try (Session session = datasetShard.server().background()) {
                 if (!datasetShard.beginFrom(installed, session)) {

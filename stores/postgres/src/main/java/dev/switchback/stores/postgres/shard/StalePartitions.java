@@ -4,7 +4,9 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.shard.Redefiner.Held;
 import dev.switchback.stores.postgres.sql.Names;
@@ -26,28 +28,40 @@ record StalePartitions(Session session, Names names, List<Redefinition> wanted) 
     private static final List<String> PLACE_IS_TAKEN = List.of("42P17", "23514");
 
     /** In the session's transaction. */
-    void setAside(String lock) {
+    void setAside(String lock, Move move) {
         if (wanted.stream().noneMatch(Redefinition::isOfAPartition)) {
             return;
         }
         Map<FactKey, Held> held = Redefiner.held(session, names);
-        List<Redefinition> stale = wanted.stream()
+        List<Redefinition> lost = wanted.stream()
                 .filter(each -> each.isOfAPartition() && isStale(each, held.get(each.key())))
                 .toList();
-        if (stale.isEmpty()) {
+        if (lost.isEmpty()) {
             return;
         }
         session.execute(lock);
-        wanted.stream()
+        List<Redefinition> cameWithRows = wanted.stream()
                 .filter(each -> each.isOfAPartition()
                         && each.definition() != null
                         && emptyStartOf(each).isEmpty()
                         && !session.hasRelation(each.key().name()))
+                .toList();
+        cameWithRows.forEach(heir -> lost.forEach(each -> renameIfInItsPlace(each, heir, held)));
+        List<Redefinition> stale = lost.stream()
+                .filter(each -> session.hasRelation(each.key().name()))
+                .toList();
+        cameWithRows.stream()
+                .filter(each -> !session.hasRelation(each.key().name()))
                 .forEach(each -> requireNoHeir(each, stale));
         List<String> gone = namesOf(stale.stream());
         session.execute("DO "
                 + Sql.literal(names.template()
                         .with("stale", Sql.textArray(gone))
+                        .with(
+                                "unwanted",
+                                Sql.textArray(gone.stream()
+                                        .filter(table -> wouldJoin(move, table))
+                                        .toList()))
                         .with(
                                 "madeAgain",
                                 Sql.textArray(namesOf(stale.stream().filter(each -> !each.losesPartition()))))
@@ -58,6 +72,25 @@ record StalePartitions(Session session, Names names, List<Redefinition> wanted) 
                 held.keySet().stream()
                         .filter(key -> gone.contains(key.kind().equals("partition") ? key.name() : key.holder()))
                         .toList());
+    }
+
+    /** If the heir is another table with the same bounds, the readmit's whole comparison gives this one its rows. */
+    private void renameIfInItsPlace(Redefinition lost, Redefinition heir, Map<FactKey, Held> held) {
+        String name = lost.key().name();
+        String heirsName = heir.key().name();
+        if (lost.losesPartition()
+                && lost.key().holder().equals(heir.key().holder())
+                && Objects.equals(Objects.requireNonNull(held.get(lost.key())).definition(), heir.definition())) {
+            session.texts(names.template().render("shard/stale_partitions#renaming"), heirsName, name)
+                    .forEach(session::execute);
+        }
+    }
+
+    /** Whether a group would take the detached table for a new one. */
+    private static boolean wouldJoin(Move move, String table) {
+        return move.transplant().takesWholeDatabase()
+                && Alteration.of(move.amendment()).annexes().stream()
+                        .noneMatch(annex -> annex.tables().contains(table));
     }
 
     private boolean isStale(Redefinition partition, @Nullable Held held) {

@@ -11,45 +11,50 @@ CREATE FUNCTION ${code}.hear_of_updates(_relations oid[]) RETURNS boolean LANGUA
                    AND tgtype & 16 > 0 AND tgenabled <> 'D' AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
 $switchback$;
 
--- Has rows give up their unique values for spare ones, as their writer must have done in between. It takes only columns that are to
--- change anyway. A foreign key may carry a spare value only into the records being stored, which are read back.
-CREATE FUNCTION ${code}.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[]) RETURNS void
-LANGUAGE plpgsql AS $switchback$
+-- The columns under a unique rule that may take a spare value. A foreign key may carry one only into the records being stored, which
+-- are read back.
+CREATE FUNCTION ${code}.parkable_columns(_name text) RETURNS TABLE (name name, is_referred_to boolean) LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _members oid[] := to_regclass(_name)::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass(_name)));
-  _cell record;
+BEGIN
+  RETURN QUERY
+    SELECT attname, bool_or(k.oid IS NOT NULL) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+    LEFT JOIN pg_constraint k ON contype = 'f' AND confrelid = attrelid AND attnum = ANY (confkey)
+    WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion) AND NOT ${code}.hear_of_updates(_members)
+      AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
+    GROUP BY attname
+    HAVING bool_or(coalesce(pg_partition_root(conrelid), conrelid) <> ALL (${tables}) OR ${code}.hear_of_updates(ARRAY[conrelid])) IS NOT TRUE;
+END $switchback$;
+
+-- Has the row t give up a unique value for a spare one, as its writer must have done in between, if it is to change anyway.
+-- _wanted makes the row r of $1, and ends with the condition that finds t.
+CREATE FUNCTION ${code}.park_value(_table text, _wanted text, _column name, _is_referred_to boolean, _row anyarray) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+DECLARE
   _spare text;
 BEGIN
-  IF ${code}.hear_of_updates(_members) THEN
-    RETURN;
-  END IF;
-  FOR _cell IN
-    WITH ruled AS MATERIALIZED (
-      SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
-      WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion)
-        AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
-      EXCEPT SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint
-      WHERE contype = 'f' AND confrelid = ANY (_members)
-        AND (coalesce(pg_partition_root(conrelid), conrelid) <> ALL (${tables}) OR ${code}.hear_of_updates(ARRAY[conrelid])))
-    SELECT attname, nth, attname IN (SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint
-                                     WHERE contype = 'f' AND confrelid = ANY (_members)) AS is_referred_to
-    FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
-    WHERE (parse_ident(assignment, false))[1] = attname AND get_bit(_columns[nth], n::integer - 1) = 1
-  LOOP
-    FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
-                                  'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
-      -- Its rows would not follow it back.
-      CONTINUE WHEN _spare = 'NULL' AND _cell.is_referred_to;
-      BEGIN
-        EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM unnest($1) r WHERE %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text',
-                       _cell.attname, _table, _same_row) USING _rows[_cell.nth:_cell.nth];
-        EXIT;
-      -- The value does not suit the column's type, or its rules.
-      EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
-        NULL;
-      END;
-    END LOOP;
+  FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
+                                'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
+    -- Its rows would not follow it back.
+    CONTINUE WHEN _spare = 'NULL' AND _is_referred_to;
+    BEGIN
+      EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text', _column, _table, _wanted)
+      USING _row;
+      EXIT;
+    -- The value does not suit the column's type, or its rules.
+    EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
+      NULL;
+    END;
   END LOOP;
+END $switchback$;
+
+-- For a dataset's table. _columns says which of the assignments each row needs.
+CREATE FUNCTION ${code}.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.park_value(_table, 'unnest($1) r WHERE ' || _same_row, name, is_referred_to, _rows[nth:nth])
+  FROM ${code}.parkable_columns(_name), unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
+  WHERE (parse_ident(assignment, false))[1] = name AND get_bit(_columns[nth], n::integer - 1) = 1;
 END $switchback$;
 
 -- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.

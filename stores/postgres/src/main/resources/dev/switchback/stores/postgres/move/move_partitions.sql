@@ -50,3 +50,32 @@ EXCEPTION WHEN check_violation THEN
     RAISE;
   END IF;
 END $switchback$;
+
+-- For a disk from before this partition went. The records that refer to it must have been written since, so the readmit sends them
+-- again. Until then they are only saved.
+CREATE FUNCTION ${code}.vacate_referrers(_partition regclass) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _query text := (
+    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t WHERE (%s) IN (SELECT %s FROM %s)', parts, ${codeName}, conrelid::regclass,
+                             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(conkey, attnum)) FROM pg_attribute
+                              WHERE attrelid = conrelid AND attnum = ANY (conkey)),
+                             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(confkey, attnum)) FROM pg_attribute
+                              WHERE attrelid = confrelid AND attnum = ANY (confkey)),
+                             _partition), ' UNION ALL ')
+    FROM pg_constraint JOIN ${code}.record_keys ON to_regclass(relation) = coalesce(pg_partition_root(conrelid), conrelid)
+    WHERE contype = 'f' AND confrelid = _partition);
+  _keys ${code}.key[];
+BEGIN
+  IF _query IS NULL OR EXISTS (SELECT FROM ${code}.triggered_among(${tables}::oid[]))
+     OR EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
+    RETURN;
+  END IF;
+  PERFORM set_config(${landing}, 'on', true);
+  FOR _keys IN EXECUTE format(
+    'SELECT array_agg(key) FROM (SELECT key, row_number() OVER () / 1000 AS page FROM (SELECT DISTINCT key FROM (%s) found(key)) k) paged GROUP BY page', _query)
+  LOOP
+    INSERT INTO ${state}.repairs (label, rows) SELECT ${code}.label_of(key), ${code}.rows_of(key) FROM (SELECT unnest(_keys) AS key) k;
+    PERFORM ${code}.put(_keys, '{}', false);
+  END LOOP;
+  PERFORM set_config(${landing}, '', true);
+END $switchback$;

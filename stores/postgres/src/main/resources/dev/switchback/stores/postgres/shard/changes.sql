@@ -124,6 +124,9 @@ SELECT holder, kind, name, f.definition, r.unsettled IS TRUE AS altered, coalesc
 FROM (SELECT * FROM ${code}.facts() WHERE definition IS NOT NULL) f
 FULL JOIN ${code}.redefined r USING (holder, kind, name) FULL JOIN ${code}.carried c USING (holder, kind, name)
 
+-- name: unmake
+SELECT unmake FROM ${code}.facts() WHERE (holder, kind, name) = (?, ?, ?)
+
 -- name: note_carried
 INSERT INTO ${code}.carried VALUES (?, ?, ?, ?, ?)
 ON CONFLICT (holder, kind, name) DO UPDATE SET amendment = excluded.amendment, make = excluded.make RETURNING amendment

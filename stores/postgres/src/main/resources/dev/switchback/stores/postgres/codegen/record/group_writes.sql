@@ -190,6 +190,19 @@ ${endStoring}
   END IF;
 END $switchback$;
 
+-- For rows that may have traded unique values; see move_held_back.sql.
+CREATE FUNCTION ${code}.store_parking(_keys ${code}.key[], _records ${code}.record[], _changes ${code}.change[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.store_together(_changes);
+EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+  PERFORM ${code}.park_value(m.source, format('unnest($1) k(k1, k2, held), unnest(ARRAY[k.held::%s]) r WHERE %s', m.row_type, m.matches),
+                             p.name, p.is_referred_to, c.records[nth:nth])
+  FROM (SELECT * FROM unnest(_changes) WHERE kind = 'update') c, ${code}.member(c.name) m, ${code}.parkable_columns(c.name) p,
+    generate_subscripts(c.records, 1) nth;
+  PERFORM ${code}.store_together(${code}.changes_between(${code}.load_old(_keys), _records));
+END $switchback$;
+
 CREATE FUNCTION ${code}.store_exactly(_keys ${code}.key[], _records ${code}.record[]) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -197,6 +210,12 @@ DECLARE
   _change ${code}.change;
   _ignored text;
 BEGIN
+  IF cardinality(_keys) > 1 AND current_setting(${parking}, true) = 'on' THEN
+    IF EXISTS (SELECT FROM unnest(_changes) WHERE kind = 'update' AND cardinality(records) > 1) THEN
+      _ignored := ${code}.store_parking(_keys, _records, _changes);
+      RETURN;
+    END IF;
+  END IF;
   IF cardinality(_changes) <= 1 THEN
     _ignored := CASE WHEN cardinality(_changes) = 1 THEN ${code}.store_alone(_changes[1]) END;
   ELSIF ${isOld} OR ${code}.holds_keys() THEN
