@@ -59,8 +59,8 @@ A rollback gives back the rest, if the old store has drawn nothing meanwhile. Th
 before it gave a loan back, so it turns to its block. So does one that has used half of a loan, which leaves an agent 50 million values in which to notice. A `MAXVALUE` would make that certain, but a write
 to the catalog has all definitions compared again. Once a block has been used nothing is lent again, since after contract the low values would run into it.
 
-Only a whole database does this. In a canary both stores draw, a reshard's shards take turns, and a table that stays would go on drawing above the stretch. The first and last could be told apart
-move by move, which is not built (`move-cut-number-repeats`). The price is three more calls while both stores are closed, and a jump in the old store after a detach, where it used to go on from its own place.
+Only a group does this. In a canary both stores draw, a reshard's shards take turns, and a table that stays would go on drawing above the stretch.
+ The price is three more calls while both stores are closed, and a jump in the old store after a detach, where it used to go on from its own place.
 
 A wrong guess: to keep `nextval` out we ran `ALTER SEQUENCE ... START` and rolled it back, trusting that `setval` is never undone. But that statement gives the sequence a new file, so both were undone.
 `OWNER TO` its own owner takes the lock and writes nothing.
@@ -71,9 +71,14 @@ A wrong guess: to keep `nextval` out we ran `ALTER SEQUENCE ... START` and rolle
 `MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
 plans over an id that was inserted past its sequence.
 
-## Open: `RESTART IDENTITY`
-A run of pgbench's TPC-B through a group's cutover, rollback and contract met two faults. From cutover until contract `TRUNCATE ... RESTART IDENTITY` began at 536,870,912, the block's `START`.
-Before cutover a block with that statement failed after 6.5 s, four times in four, and pgbench was told that a commit was unconfirmed. The likely cause, not traced: each parcel reads every
-sequence, and so waits for that block's lock, while the block's next result waits for the parcel.
+## A value that the application sets
+`setval(seq, max(id))` takes the new store out of its block, and [ids repeated or jumped](bugs/set-sequences-were-undone.md). The rejected options were weighed on paper.
 
-[A patch](sequences-across-stores-refusal.patch) refuses `RESTART IDENTITY` before anything changes. Its store test passes, but it has not met a fleet, and is not applied.
+| Option | Outcome |
+|---|---|
+| A `MINVALUE` at the block's start | It refuses Django's `loaddata`, and any import. |
+| Refuse `RESTART IDENTITY`, as [this patch](sequences-across-stores-refusal.patch) does | It refuses a test suite's clean-up. |
+| Put the sequence back into its block | A daily ticket number jumps by a billion. It is kept for canaries and reshards, where several stores draw. |
+| Let it stand, keep the old store ahead at each landing, and hand it over at a rollback | Chosen for one link. A value from inside the block moves the block up, in a table that a readmit copies both ways. |
+
+Lists of tables now borrow too. Datasets do not, since `rollback --all` returns no loan, and each abandoned move would burn an eighth of an `integer`. The model has no `setval`, and no block that moves.

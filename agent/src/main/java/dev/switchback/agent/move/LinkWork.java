@@ -47,6 +47,7 @@ public final class LinkWork implements ShardOrLink {
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
     private final LinkMarks marks;
+    private final LinkSequences sequences;
     private final ViewRefreshes refreshes;
     private final CatchUp catchUp;
     private final OldServerReturn oldReturn;
@@ -79,6 +80,7 @@ public final class LinkWork implements ShardOrLink {
         this.mirror =
                 new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
         this.marks = new LinkMarks(ends);
+        this.sequences = new LinkSequences(ends);
         this.refreshes = new ViewRefreshes(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
@@ -220,6 +222,7 @@ public final class LinkWork implements ShardOrLink {
         if (ofOld == null || ofNew == null) {
             return Optional.empty();
         }
+        sequences.seen(ofOld);
         MirrorFacts progress = next.facts();
         ShardFacts facts = new ShardFacts(
                 ShardFacts.bootOfLink(old.boot(), next.boot()),
@@ -387,6 +390,7 @@ public final class LinkWork implements ShardOrLink {
             return;
         }
         marks.markIfDue(isAllAtOld(facts) && post.isQuiet(), facts.epoch());
+        sequences.tendIfDue();
         refreshes.repeatIfDue();
         misfits.tend(orders, latest);
         boolean sweeping = maySweep(orders, latest.orElseThrow()) && sweep.turn();

@@ -52,6 +52,10 @@ public record Move(
         return amendment == null ? planned : planned.amended(Alteration.of(amendment));
     }
 
+    public boolean hasOneLink() {
+        return links.routedShards() == 1;
+    }
+
     public List<Integer> ownLinks() {
         return IntStream.range(0, links.routedShards())
                 .filter(link ->

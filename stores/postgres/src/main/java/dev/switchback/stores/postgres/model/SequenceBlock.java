@@ -131,9 +131,11 @@ public record SequenceBlock(
         return List.of(start, start + (FEWEST_VALUES - 1) * step * shards);
     }
 
+    /** A lone shard keeps the START to which RESTART IDENTITY goes. One of several must stay in its own turn. */
     public String onNewShard(int shard) {
+        long first = start + shard * step;
         return "ALTER SEQUENCE " + name + " INCREMENT " + step * shards + " MINVALUE " + options.min() + " MAXVALUE "
-                + options.max() + " START " + (start + shard * step) + " RESTART CACHE " + options.cache() + ";";
+                + options.max() + (shards == 1 ? "" : " START " + first) + " RESTART " + first + " CACHE " + options.cache() + ";";
     }
 
     public String capOld() {
@@ -151,7 +153,7 @@ public record SequenceBlock(
 
     public static final String LENT =
             "Ids go on with no gap at cutover and rollback. A sequence jumps only if it has little room"
-                    + " left, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
+                    + " left, feeds a table that stays, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
 
     public String noteIfLent() {
         return "If the values of " + name + " jump, it is to about " + start

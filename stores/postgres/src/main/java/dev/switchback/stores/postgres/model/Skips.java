@@ -75,7 +75,10 @@ public record Skips(Names names) {
 
     /** With the parts of skips.sql that its statements share. */
     public SqlTemplate template() {
-        SqlTemplate template = names.template();
+        return addTo(names.template());
+    }
+
+    public SqlTemplate addTo(SqlTemplate template) {
         return template.with("skipsName", Sql.literal(names.state() + ".skips"))
                 .with("sequenceOfK", template.render("model/skips#sequence_of_k"))
                 .with("createSkips", template.render("model/skips#create"))

@@ -100,6 +100,9 @@ public final class PostgresFences implements Fences {
         if (!move.isOld()) {
             side.takeover().settle(link);
         }
+        if (side.sequenceLoans().isPresent()) {
+            side.loans().learnRaisedBlocks();
+        }
         return step(
                 "end_readmit(?, ?, ?::bigint[], ?::bigint[])",
                 link,

@@ -6,7 +6,9 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 
 /** Calls the functions of move_loans.sql. */
-record PostgresSequenceLoans(DatasetShard datasetShard, boolean isOld) implements SequenceLoans {
+record PostgresSequenceLoans(DatasetShard datasetShard, DatasetShard peer, boolean isOld) implements SequenceLoans {
+    private static final String NONE = "{}";
+
 
     @Override
     public Places giveUp(Epoch handoff) {
@@ -15,10 +17,11 @@ record PostgresSequenceLoans(DatasetShard datasetShard, boolean isOld) implement
 
     @Override
     public void takeUp(Epoch handoff, Places places) {
-        if (places.text().equals("{}")) {
+        if (places.text().equals(NONE)) {
             return;
         }
         if (isOld) {
+            learnRaisedBlocks();
             call("take_back_sequences(?, ?)", handoff.value(), places.text());
         } else {
             call("note_loans(?, ?)", handoff.value(), places.text());
@@ -26,10 +29,26 @@ record PostgresSequenceLoans(DatasetShard datasetShard, boolean isOld) implement
         }
     }
 
+    void learnRaisedBlocks() {
+        String table = peer.names().move() + ".raised_blocks";
+        String raised;
+        try (Session session = peer.server().foreground()) {
+            raised = session.hasRelation(table)
+                    ? session.texts("SELECT ARRAY(SELECT r FROM " + table + " r)::text").getFirst()
+                    : NONE;
+        }
+        if (!raised.equals(NONE)) {
+            call("raise_blocks(?::" + table + "[])", raised);
+        }
+    }
+
+    /** An earlier release has some of the functions only for a whole database, and any step may be left out. */
     private String call(String function, Object... parameters) {
+        String call = datasetShard.names().code() + "." + function;
         try (Session session = datasetShard.server().foreground()) {
-            return session.texts("SELECT " + datasetShard.names().code() + "." + function, parameters)
-                    .getFirst();
+            return session.isTrue("SELECT to_regproc(split_part(?, '(', 1)) IS NOT NULL", call)
+                    ? session.texts("SELECT " + call, parameters).getFirst()
+                    : NONE;
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.api.Standing;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -142,9 +143,26 @@ public record PostgresSide(
 
     @Override
     public Optional<SequenceLoans> sequenceLoans() {
-        return WholeDatabase.isHeldBy(move.layout())
-                ? Optional.of(new PostgresSequenceLoans(datasetShard, move.isOld()))
+        return move.hasOneLink() && !move.transplant().sequences().isEmpty()
+                ? Optional.of(loans())
                 : Optional.empty();
+    }
+
+    PostgresSequenceLoans loans() {
+        return new PostgresSequenceLoans(datasetShard, takeover.peerOf().apply(link), move.isOld());
+    }
+
+    @Override
+    public void tendSequences(Standing own, Standing ofOld) {
+        try (Session session = datasetShard.server().background()) {
+            if (session.isTrue("SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".tend_sequences")) {
+                session.texts(
+                        datasetShard.names().template().fill("SELECT ${code}.hear_sequences(?, ?::bigint[], ?::bigint[]), ${code}.tend_sequences()"),
+                        link,
+                        own.peerSequences(),
+                        ofOld.sequences());
+            }
+        }
     }
 
     @Override

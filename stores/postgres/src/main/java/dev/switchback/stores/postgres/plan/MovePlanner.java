@@ -162,7 +162,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         NewShardRehearsal.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
         boolean lends =
-                WholeDatabase.isHeldBy(request.layout()) && !groundwork.blocks().isEmpty();
+                request.layout().holdsAGroup() && !groundwork.blocks().isEmpty();
         if (lends) {
             remarks.note(SequenceBlock.LENT);
         }

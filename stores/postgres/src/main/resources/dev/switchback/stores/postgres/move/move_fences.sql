@@ -190,6 +190,10 @@ BEGIN
   IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys)) THEN
     PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> _link;
   END IF;
+  -- The old store may have drawn since this one's sequences were set.
+  IF ${hasSequences} AND NOT ${isOld} AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT authority) THEN
+    PERFORM ${code}.return_to_blocks();
+  END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;

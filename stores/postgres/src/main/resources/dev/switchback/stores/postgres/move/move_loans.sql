@@ -1,4 +1,4 @@
--- A whole database's ids go on across a handoff. The old store lends the new one its next values, and steps over them,
+-- A group's ids go on across a handoff. The old store lends the new one its next values, and steps over them,
 -- so it can go on alone at any moment. A rollback gives back what is left. Any step may be left out, and ids then jump.
 -- A transaction that fails does not undo setval, so each step is also safe without its rows. See spec/loans.pml.
 
@@ -48,22 +48,39 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_closed_between(_lowest bigint, _highest bigint) RETURNS boolean
 LANGUAGE plpgsql AS $switchback$
 BEGIN
+  -- A canary's open slices are not to be held up.
+  IF EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
+    RETURN false;
+  END IF;
   PERFORM ${code}.lock_every_slice(0, 0, 0);
   RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM ${code}.valid_fences) IS TRUE;
+END $switchback$;
+
+-- In the old store: whether it fills a column of a table that stays.
+CREATE FUNCTION ${code}.feeds_others(_sequence regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN NOT ${movesWhole} AND EXISTS (
+    SELECT FROM pg_depend JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+    WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence) AND coalesce(pg_partition_root(adrelid), adrelid) <> ALL (${tables}));
 END $switchback$;
 
 -- Not if a block has been used, by this move or an earlier one: after contract the values would run into it.
 CREATE FUNCTION ${code}.lend_sequences(_epoch bigint) RETURNS text LANGUAGE plpgsql AS $switchback$
 DECLARE
   _shifts ${code}.shift[];
+  _skipping oid[] := '{}';
 BEGIN
-  IF ${code}.is_closed_between(_epoch, _epoch) AND NOT EXISTS (SELECT FROM ${move}.loans WHERE lent_at = _epoch) THEN
+  IF ${lends} AND ${code}.is_closed_between(_epoch, _epoch) AND NOT EXISTS (SELECT FROM ${move}.loans WHERE lent_at = _epoch) THEN
+    IF to_regclass(${skipsName}) IS NOT NULL THEN
+      _skipping := ARRAY(SELECT ${sequenceOfK} FROM ${state}.skips k WHERE name NOT IN (SELECT name FROM ${move}.raised_blocks));
+    END IF;
     _shifts := ARRAY(
       SELECT ROW(name, seqmin, high - 100000000, high, true)::${code}.shift
       FROM ${move}.links, ${code}.blocks() JOIN pg_sequence ON seqrelid = name::regclass,
            coalesce(pg_sequence_last_value(seqrelid), seqstart) low,
            LATERAL (SELECT low + (seqmax / 2 - low / 2) / seqincrement * seqincrement) half(high)
-      WHERE seqmax = start - 1 AND peer_sequences[n] = start AND to_regclass(${stateName} || '.skips') IS NULL);
+      WHERE seqmax = start - 1 AND peer_sequences[n] = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE
+        AND NOT ${code}.feeds_others(seqrelid));
     DELETE FROM ${move}.loans;
     INSERT INTO ${move}.loans SELECT name, _epoch, was.place, was.called, s.place
     FROM ${code}.shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name);
@@ -92,7 +109,11 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- A value that the application has set goes back too, as a loan that begins and ends at this epoch. One from the block
+-- moves the block up to just past its high. Only a whole database does that for a value which it may merely have drawn.
 CREATE FUNCTION ${code}.give_back_sequences(_epoch bigint) RETURNS text LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _shifts ${code}.shift[];
 BEGIN
   IF ${code}.is_closed_between(_epoch, _epoch) THEN
     UPDATE ${move}.loans l SET place = was.place, called = was.called, returned_at = _epoch
@@ -106,6 +127,20 @@ BEGIN
                   ELSE peer_sequences[n] END
       FROM ${code}.blocks() LEFT JOIN ${move}.loans USING (name) ORDER BY n)
     WHERE FOUND;
+    _shifts := ARRAY(
+      SELECT ROW(name, at, at, CASE WHEN at < start THEN start ELSE at + gap END, false)::${code}.shift
+      FROM ${code}.blocks() b JOIN pg_sequence ON seqrelid = name::regclass, ${code}.place_of(name) at,
+        LATERAL (SELECT least((most - greatest(at, 0)) / 4, greatest(1000000000, at)) / seqincrement * seqincrement) g(gap)
+      WHERE (at < start OR gap / seqincrement >= 1000000
+                           AND at - start > CASE WHEN ${movesWhole} THEN 0 ELSE least(100000000, (most - start) / 8) END)
+        AND NOT EXISTS (SELECT FROM ${code}.borrowed l WHERE l.name = b.name AND at BETWEEN place AND high));
+    INSERT INTO ${move}.loans
+    SELECT name, _epoch, was.place, was.called, s.place - 1, _epoch FROM ${code}.shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name)
+    ON CONFLICT (name) DO UPDATE SET (lent_at, place, called, high, returned_at) = (_epoch, excluded.place, excluded.called, excluded.high, _epoch);
+    PERFORM ${code}.raise_blocks(ARRAY(
+      SELECT ROW(name, high + 1, seqmax)::${move}.raised_blocks
+      FROM ${move}.loans JOIN pg_sequence ON seqrelid = name::regclass WHERE lent_at = _epoch))
+    WHERE FOUND;
   END IF;
   RETURN ARRAY(SELECT l FROM ${move}.loans l WHERE returned_at = _epoch);
 END $switchback$;
@@ -117,8 +152,16 @@ BEGIN
   IF ${code}.is_closed_between(0, _epoch) THEN
     WITH ended AS (
       DELETE FROM ${move}.loans l USING unnest(_loans::${move}.loans[]) back
-      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) RETURNING back.*)
+      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*)
     SELECT array_agg(ROW(name, high, high, place, called)::${code}.shift) INTO _shifts FROM ended;
+    -- The row makes this happen once. A table that stays may have drawn since, so its sequence only rises.
+    WITH taken AS (
+      INSERT INTO ${move}.loans AS l SELECT * FROM unnest(_loans::${move}.loans[]) WHERE lent_at = _epoch
+      ON CONFLICT (name) DO UPDATE SET lent_at = _epoch WHERE l.lent_at < _epoch RETURNING name)
+    SELECT _shifts || array_agg(ROW(name, seqmin, CASE WHEN ${code}.feeds_others(seqrelid) THEN place - 1 ELSE seqmax END, place, called)::${code}.shift)
+    INTO _shifts
+    FROM taken JOIN unnest(_loans::${move}.loans[]) USING (name) JOIN pg_sequence ON seqrelid = name::regclass
+    WHERE place BETWEEN seqmin AND seqmax;
     PERFORM ${code}.shift_sequences(_shifts);
   END IF;
 END $switchback$;
@@ -132,8 +175,8 @@ BEGIN
     RETURN;
   END IF;
   FOR _s IN
-    DELETE FROM ${code}.borrowed l USING ${move}.links, unnest(${sequences}, peer_sequences) s(name, in_old)
-    WHERE s.name = l.name AND (in_old > high OR pg_sequence_last_value(l.name::regclass) > place / 2 + high / 2)
+    DELETE FROM ${code}.borrowed l USING ${move}.links, unnest(${sequences}, peer_sequences, ${code}.sequences()) s(name, in_old, here)
+    WHERE s.name = l.name AND (in_old > high OR here > place / 2 + high / 2)
     RETURNING l.name
   LOOP
     PERFORM setval(name, start) FROM ${code}.blocks()

@@ -3,17 +3,34 @@
 -- name: functions
 CREATE FUNCTION ${code}.blocks() RETURNS TABLE (name text, start bigint, most bigint, n bigint) LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN QUERY SELECT s.* FROM ${move}.move m,
-    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+  RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s."limit", s.ordinality FROM ${move}.move m,
+    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s
+    LEFT JOIN ${move}.raised_blocks r ON r.name = s.name;
 END $switchback$;
 
-CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
+-- Null for one that a transaction is altering or restarting, since that transaction may be waiting for the caller.
+CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql SET lock_timeout = '20ms' AS $switchback$
+DECLARE
+  _altered oid[] := '{}';
 BEGIN
-  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(${sequences}) name);
+  IF NOT ${hasSequences} THEN
+    RETURN '{}';
+  END IF;
+  LOOP
+    BEGIN
+      RETURN ARRAY(SELECT CASE WHEN name::regclass <> ALL (_altered) THEN pg_sequence_last_value(name::regclass) END
+                   FROM unnest(${sequences}) name);
+    EXCEPTION WHEN lock_not_available THEN
+      _altered := _altered || ARRAY(
+        SELECT relation FROM pg_locks WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+    END;
+  END LOOP;
 END $switchback$;
 
 CREATE FUNCTION ${code}.note_sequences(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM ${code}.keep_ahead_of(_peer) WHERE ${isOld};
   UPDATE ${move}.links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
   WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
 END $switchback$;
@@ -24,9 +41,23 @@ LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF EXISTS (SELECT FROM ${move}.links, unnest(peer_sequences, _peer) s(known, told)
              WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
-    PERFORM ${code}.note_sequences(
-      _link, ARRAY(SELECT _peer[n] + least(1000, greatest(most - _peer[n], 0) / 256) FROM ${code}.blocks() ORDER BY n));
+    PERFORM ${code}.note_sequences(_link, ARRAY(
+      SELECT _peer[n] + CASE WHEN _peer[n] < start THEN 0 ELSE least(1000, greatest(most - _peer[n], 0) / 256) END
+      FROM ${code}.blocks() ORDER BY n));
+  ELSE
+    PERFORM ${code}.keep_ahead_of(_peer);
   END IF;
+END $switchback$;
+
+-- In the new store, for values that no record tells of. _told was read after _known, so where it is lower and nothing
+-- has been noted since, the application has set the sequence back.
+CREATE FUNCTION ${code}.hear_sequences(_link integer, _known bigint[], _told bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${move}.links SET peer_sequences = ARRAY(
+    SELECT CASE WHEN noted = known THEN coalesce(told, noted) ELSE greatest(noted, told) END
+    FROM unnest(peer_sequences, _known, _told) s(noted, known, told))
+  WHERE link = (SELECT link FROM ${move}.links WHERE link = _link FOR NO KEY UPDATE SKIP LOCKED)
+    AND EXISTS (SELECT FROM unnest(peer_sequences, _told) s(noted, told) WHERE coalesce(told, noted) IS DISTINCT FROM noted);
 END $switchback$;
 
 -- The new store may serve from now on, so its block counts as used even if no record tells of it.
@@ -59,10 +90,15 @@ DECLARE
   _name text;
   _value bigint;
   _step bigint;
-  _targets bigint[] := _past;
+  _targets bigint[];
 BEGIN
   IF NOT ${isOld} THEN
     _targets := ${code}.with_unreported(_past);
+  ELSE
+    -- The last second's draws may have been told to nobody.
+    _targets := ARRAY(
+      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - known, 0) / 256)::bigint
+      FROM unnest(${sequences}, _past) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
   END IF;
   FOR _name, _value IN
     SELECT name, target FROM unnest(${sequences}, _past, _targets) s(name, known, target)

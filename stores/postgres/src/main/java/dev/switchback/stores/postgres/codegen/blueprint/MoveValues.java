@@ -39,6 +39,7 @@ public final class MoveValues {
                 .with("statementMark", keys.names().setting("statement"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
+                .with("hasOneLink", move.hasOneLink())
                 .with("hasSequences", !sequences.isEmpty())
                 .with("landing", new TrustCode(keys.names()).landing());
     }

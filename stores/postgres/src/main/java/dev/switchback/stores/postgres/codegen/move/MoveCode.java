@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen.move;
 
+import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Keys;
@@ -87,9 +88,16 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("views", new SqlTemplate().render("move/move_refreshes#views"))
                         .render("move/move_refreshes#functions")
                 + (blueprint.isOfAGroup() ? "\n" + outsiders() : "")
-                + (WholeDatabase.isHeldBy(blueprint.old().layout())
-                        ? "\n" + blueprint.template().render("move/move_loans#functions")
-                        : "");
+                + "\n" + blocksAndLoans();
+    }
+
+    private String blocksAndLoans() {
+        SqlTemplate values = new Skips(blueprint.keys().names())
+                .addTo(blueprint.template())
+                .with("tables", Sql.textArray(blueprint.tableNames()) + "::regclass[]")
+                .with("lends", blueprint.isOfAGroup())
+                .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()));
+        return values.render("move/move_blocks#functions") + "\n" + values.render("move/move_loans#functions");
     }
 
     private String outsiders() {

@@ -1,0 +1,19 @@
+# A rollback undid `setval`, and numbers repeated
+Status: fixed, but for what the README lists. Checks: `commit-setval-repeats-ids`, `group-setval-lost-at-rollback`, `field-setval-undone-by-rollback`, `commit-drawn-numbers-repeat`, `group-identity-restarts-high`, `move-cut-number-repeats`
+
+## Who found it
+Independent testers (models). After `setval(max(id))` and a rollback, four ids were given again. A ticket number that had been set to 1 went on at 500,000,050.
+
+## Cause
+The design took a sequence only to rise, by `nextval`, in a transaction that writes a row. Its place travelled only with records, and only the highest was kept.
+The block's start was the sequence's `START`. Each parcel read every sequence, and so waited for a transaction that was restarting one, which waited for the parcel.
+
+## Fix
+[The decision](../sequences-across-stores.md#a-value-that-the-application-sets) has the design, in `move_blocks.sql` and `move_loans.sql`. An agent also tells the new store once a second where the old sequences stand,
+a lone new shard keeps its `START`, and a parcel leaves out a sequence that is locked.
+
+## Cost
+Three small queries a second for each link with a sequence. After cutover each landing reads the old store's sequences. Neither was timed. The move's schema has one more table.
+
+## Test
+`SetSequencesTest`.
