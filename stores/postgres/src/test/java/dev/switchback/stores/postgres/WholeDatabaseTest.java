@@ -168,6 +168,26 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void soDoesWhatIsAttachedToAView() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(TABLE + """
+                CREATE VIEW names AS TABLE team; CREATE RULE gone AS ON UPDATE TO names DO INSTEAD NOTHING;
+                CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM team""").start().fill()) {
+            rig.old.alter("CREATE RULE kept AS ON DELETE TO names DO INSTEAD NOTHING");
+            rig.awaitFault("schema_changed");
+            rig.old.alter("""
+                    DROP RULE gone ON names; ALTER VIEW names ALTER name SET DEFAULT 'none'; CREATE UNIQUE INDEX ON total (count);
+                    CREATE VIEW safe AS TABLE team; CREATE FUNCTION spare() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+                    CREATE TRIGGER spare INSTEAD OF DELETE ON safe FOR EACH ROW EXECUTE FUNCTION spare()""");
+
+            rig.amend().awaitFacts(facts -> facts.mirror().cutoverBlockers().isEmpty()).cutOver();
+            Rig.served(rig.wrapped("DELETE FROM names; DELETE FROM safe; UPDATE names SET name = DEFAULT WHERE id = 1"));
+
+            assertThat(rig.old.texts("SELECT name FROM team ORDER BY id")).containsExactly("none", "b");
+            rig.next.getFirst().alter("REFRESH MATERIALIZED VIEW CONCURRENTLY total");
+        }
+    }
+
+    @Test
     void largeObjectsAreRefusedWheneverTheyCome() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(TABLE)) {
             rig.old.alter("SELECT lo_create(7)");

@@ -35,12 +35,15 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
 
     /** The driver names a session's time zone, so the server's is found in another way. */
     public Environment read(Session session, boolean isOld, String serversZone) {
+        String views = new SqlTemplate().render(QUERIES + "views");
         SqlTemplate values = new SqlTemplate()
                 .with("isOld", isOld)
                 .with("ofAGroup", ofAGroup)
                 .with("whole", whole)
                 .with("tables", Sql.textArray(whole || !isOld ? List.of() : tables))
                 .with("zone", Sql.literal(serversZone))
+                .with("partsOfViews", WholeDatabase.partsOf(views))
+.with("views", views)
                 .with("createRole", createRole())
                 .with(
                         "meaningful",
@@ -48,7 +51,7 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
                                 .map(name -> name.toLowerCase(Locale.ROOT))
                                 .distinct()
                                 .toList()));
-        for (String part : List.of("roles", "powers", "settings", "rights", "letters", "handmade")) {
+        for (String part : List.of("roles", "powers", "settings", "rights", "letters", "handmade", "attached")) {
             values = values.with(part, "\n" + values.render(QUERIES + part) + "\n");
         }
         List<Environment.Trait> traits =

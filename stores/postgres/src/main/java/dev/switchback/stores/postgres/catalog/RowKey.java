@@ -39,8 +39,15 @@ public record RowKey(Names names, MappedTable table) {
             "jsonb",
             "oid");
 
+    /** The text of each is the same on every server, and may be indexed. A key's hash has always left them out. */
+    private static final Set<String> HASHED_AS_TEXT =
+            Set.of("json", "bit", "bit varying", "tsvector", "name", "\"char\"", "time with time zone", "macaddr8");
+
+    private static final Set<String> RANGES =
+            Set.of("int4range", "int8range", "numrange", "daterange", "tsrange", "tstzrange");
+
     /** An index on the hash, for the table or for one of its partitions. */
-    public record Index(String name, String qualifiedName, String on) {
+    public record Index(String name, String qualifiedName, String table, String on) {
         public String create(String manner) {
             return "CREATE INDEX " + manner + " " + name + " ON " + on + ";";
         }
@@ -57,7 +64,7 @@ public record RowKey(Names names, MappedTable table) {
                         .thenComparingInt(index -> index.columns().size())
                         .thenComparing(index -> index.columns().toString()))
                 .map(index -> new Choice(index.columns(), false))
-                .orElseGet(() -> new Choice(Table.names(hashable(table.writable())), true));
+                .orElseGet(() -> new Choice(Table.names(hashable(table.writable(), true)), true));
     }
 
     /** Whether rows may share a key, and be alike in every column. */
@@ -123,7 +130,7 @@ public record RowKey(Names names, MappedTable table) {
         String on = leaf + " (" + hash("") + ")";
         String name = Sql.identifier(indexPrefix(names) + UUID.nameUUIDFromBytes(on.getBytes(StandardCharsets.UTF_8)));
         String schema = leaf.substring(0, SqlText.keywordsOnly(leaf).indexOf('.'));
-        return new Index(name, schema + "." + name, on);
+        return new Index(name, schema + "." + name, leaf, on);
     }
 
     private List<Column> keyColumns() {
@@ -163,7 +170,7 @@ public record RowKey(Names names, MappedTable table) {
 
     /** Those of the key's columns whose text may stand for another value, by which no row would be found. */
     public List<Column> doubtfulColumns() {
-        return keyColumns().stream().filter(column -> !printsExactly(column)).toList();
+        return keyColumns().stream().filter(column -> !isShared() && !printsExactly(column)).toList();
     }
 
     /** A condition on {@code t}. */
@@ -172,10 +179,7 @@ public record RowKey(Names names, MappedTable table) {
     }
 
     private static boolean printsExactly(Column column) {
-        return SORTED_AS_JSON.contains(column.baseType())
-                || TIMES.contains(column.baseType())
-                || ALSO_HASHED.contains(column.baseType())
-                || isCaseless(column);
+        return hasOwnHash(column.baseType()) || isCaseless(column);
     }
 
     private String decoded() {
@@ -191,13 +195,21 @@ public record RowKey(Names names, MappedTable table) {
     }
 
     private List<Column> hashed() {
-        return hashable(keyColumns());
+        return hashable(keyColumns(), isShared());
     }
 
-    private static List<Column> hashable(List<Column> columns) {
+    private static List<Column> hashable(List<Column> columns, boolean shared) {
         return columns.stream()
-                .filter(column -> column.deterministic() && printsExactly(column))
+                .filter(column -> column.deterministic() && (printsExactly(column) || (shared && partsKeylessRows(column.baseType()))))
                 .toList();
+    }
+
+    private static boolean partsKeylessRows(String type) {
+        return HASHED_AS_TEXT.contains(type) || RANGES.contains(type) || hasOwnHash(type.replace("[]", ""));
+    }
+
+    private static boolean hasOwnHash(String type) {
+        return SORTED_AS_JSON.contains(type) || TIMES.contains(type) || ALSO_HASHED.contains(type);
     }
 
     private String hash(String prefix) {
@@ -205,7 +217,7 @@ public record RowKey(Names names, MappedTable table) {
                 ? "0::bigint"
                 : "pg_catalog.hash_record_extended(ROW(%s), 0)"
                         .formatted(Sql.list(
-                                hashed(), column -> prefix + column.quoted() + (isCaseless(column) ? "::text" : "")));
+                                hashed(), column -> prefix + column.quoted() + (isCaseless(column) || HASHED_AS_TEXT.contains(column.baseType()) ? "::text" : "")));
     }
 
     private static boolean isCaseless(Column column) {

@@ -130,7 +130,12 @@ public record Table(
     public record Partition(String name, boolean leaf) {}
 
     /** A {@code key} is unique, over columns that are never null. */
-    record Index(List<String> columns, boolean key, boolean primary) {}
+    record Index(List<String> columns, boolean key, boolean primary, boolean unique) {}
+
+    /** Those of each unique index to which a foreign key could refer. */
+    public List<List<String>> uniqueColumns() {
+        return indexes.stream().filter(Index::unique).map(Index::columns).toList();
+    }
 
     public record ForeignKey(
             String table,
@@ -209,11 +214,11 @@ public record Table(
         if (holds || !names(columns).containsAll(identity)) {
             return this;
         }
-        Stream<Index> others = indexes.stream().map(index -> new Index(index.columns(), false, false));
+        Stream<Index> others = indexes.stream().map(index -> new Index(index.columns(), false, false, false));
         return with(
                 unsupported,
                 columns,
-                Stream.concat(Stream.of(new Index(identity, true, true)), others)
+                Stream.concat(Stream.of(new Index(identity, true, true, true)), others)
                         .toList());
     }
 

@@ -26,6 +26,11 @@ public record WholeDatabase(Session session) {
                 : "SELECT 0::oid AS class, 0::oid AS id, '' AS version WHERE false";
     }
 
+    /** A query, given SQL for an array of views. */
+    public static String partsOf(String views) {
+        return SCOPE.with("views", views).render(QUERIES + "parts_of_views");
+    }
+
     public List<Definition.Address> objects() {
         return session.records(SCOPE.render(QUERIES + "addresses"), Definition.Address.class);
     }

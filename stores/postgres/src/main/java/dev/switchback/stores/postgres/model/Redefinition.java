@@ -41,6 +41,7 @@ public record Redefinition(
             "NOT NULL",
             "check",
             "view",
+ "view's default of", "view's index", "view's rule", "view's trigger",
             "trigger",
             "policy",
             "row security",

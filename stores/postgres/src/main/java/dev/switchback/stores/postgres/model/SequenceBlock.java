@@ -90,7 +90,7 @@ public record SequenceBlock(
         }
         return Optional.of(new SequenceBlock(
                 name,
-                new SequenceState.Options(first.increment(), min, max, first.cache(), false, true),
+                new SequenceState.Options(first.increment(), min, max, first.start(), first.cache(), false, true),
                 start,
                 step,
                 newShards,
@@ -135,7 +135,7 @@ public record SequenceBlock(
     public String onNewShard(int shard) {
         long first = start + shard * step;
         return "ALTER SEQUENCE " + name + " INCREMENT " + step * shards + " MINVALUE " + options.min() + " MAXVALUE "
-                + options.max() + (shards == 1 ? "" : " START " + first) + " RESTART " + first + " CACHE " + options.cache() + ";";
+                + options.max() + " START " + (shards == 1 ? options.start() : first) + " RESTART " + first + " CACHE " + options.cache() + ";";
     }
 
     public String capOld() {

@@ -39,9 +39,9 @@ public record SequenceState(
     record Span(long last, long top) {}
 
     /** It is {@code ours} if our role may alter it. */
-    public record Options(long increment, long min, long max, long cache, boolean cycles, boolean ours) {
+    public record Options(long increment, long min, long max, long start, long cache, boolean cycles, boolean ours) {
         Options upTo(long most) {
-            return new Options(increment, min, most, cache, cycles, ours);
+            return new Options(increment, min, most, start, cache, cycles, ours);
         }
     }
 

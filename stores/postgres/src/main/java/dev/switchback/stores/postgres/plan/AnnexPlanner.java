@@ -70,6 +70,9 @@ final class AnnexPlanner {
         LaterRelease later = inspector.onShard(move.store(), 0, (session, _) -> LaterRelease.of(session));
         Origin origin =
                 inOldStore(session -> Origin.read(session, afresh, move.design().slicing(), later));
+        Refusals lost = new Refusals();
+        Group.refuseLostKeys(origin.mapping(), known.wholeRows(), lost);
+        lost.throwIfAny();
         Map<String, String> tables = new TreeMap<>(Group.rowDefinitions(origin.mapping()));
         tables.keySet().removeAll(known.wholeRows().keySet());
         List<LateRule> planned = LateRule.of(known);

@@ -133,6 +133,7 @@ public record Redefiner(Names names, List<Redefinition> wanted, boolean overrule
     private boolean comesFirst(Redefinition each) {
         return each.root() == null
                 && each.make() != null
+                && !each.key().kind().startsWith("view's ")
                 && !(each.definition() == null && each.make().startsWith("DROP "))
                 && wanted.stream()
                         .noneMatch(other ->

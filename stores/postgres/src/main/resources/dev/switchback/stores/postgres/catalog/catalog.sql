@@ -63,7 +63,7 @@ SELECT json_build_object(
   'columns', (${columns}),
   'indexes', (
     SELECT coalesce(json_agg(json_build_object('columns', k.names, 'key', i.indisunique AND k.not_null AND k.width = i.indnkeyatts,
-                                               'primary', i.indisprimary)
+                                               'primary', i.indisprimary, 'unique', i.indisunique AND k.width = i.indnkeyatts)
                              ORDER BY i.indisprimary DESC, i.indexrelid), '[]')
     FROM pg_index i,
     LATERAL (SELECT array_agg(a.attname ORDER BY u.n) AS names, bool_and(${neverNull}) AS not_null, count(*) AS width

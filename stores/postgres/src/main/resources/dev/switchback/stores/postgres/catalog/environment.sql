@@ -30,7 +30,8 @@ SELECT 'unfit_server' AS code, subject, value, binding, within, otherwise, to_gi
   UNION ALL SELECT 3, * FROM (${settings}) t
   UNION ALL SELECT 4, * FROM (${rights}) t WHERE ${whole}
   UNION ALL SELECT 5, * FROM (${letters}) t
-  UNION ALL SELECT 6, * FROM (${handmade}) t) trait(turn, subject, value, binding, within, otherwise, to_give, to_take)
+  UNION ALL SELECT 6, * FROM (${handmade}) t
+  UNION ALL SELECT 7, * FROM (${attached}) t WHERE ${whole}) trait(turn, subject, value, binding, within, otherwise, to_give, to_take)
 ORDER BY turn, subject
 
 -- name: create_role
@@ -158,3 +159,16 @@ FROM (
   FROM pg_cast) o(class, id, binding, value),
   pg_identify_object(class, id, 0) named, format('the %s %s', named.type, named.identity) subject
 WHERE id >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (class, id) AND deptype IN ('e', 'i'))
+
+-- name: attached
+-- amend carries these, but did not under 0.5.
+SELECT format('the %s %s on %s', kind, name, holder), ''::text, true, ARRAY['the view ' || holder], NULL::text,
+       'run amend, and if that leaves it out, make it there and run amend again'::text,
+       'run amend, and if that leaves it in, drop it there and run amend again'::text
+FROM (${partsOfViews}) p
+UNION ALL
+SELECT 'the view ' || identity, '', false, '{}', NULL, NULL, NULL FROM unnest(${views}) id, pg_identify_object('pg_class'::regclass, id, 0)
+
+-- name: views
+ARRAY(SELECT oid FROM pg_class c WHERE relkind IN ('v', 'm') AND oid >= 16384 AND relnamespace::regnamespace::text !~ '^"?(pg_|switchback[a-z]*_)'
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))

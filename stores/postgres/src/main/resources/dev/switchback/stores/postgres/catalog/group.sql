@@ -17,7 +17,7 @@ FROM pg_type WHERE oid = pg_typeof(NULL::${type})
 
 -- name: drop_indexes
 -- Those that a move has given the tables whose own keys do not order their rows.
-DO $switchback$
+DO $drop$
 DECLARE
   _index regclass;
 BEGIN
@@ -26,4 +26,14 @@ BEGIN
   LOOP
     EXECUTE format('DROP INDEX %s', _index);
   END LOOP;
-END $switchback$;
+END $drop$;
+
+-- name: long_readers
+-- A backup, or else a report that has run for a minute, unless the index is there already.
+SELECT a.pid, l.virtualtransaction AS transaction,
+       'pid ' || a.pid || ' (' || concat_ws(', ', a.usename, nullif(a.application_name, '')) || ', with an older snapshot)' AS description
+FROM pg_stat_activity a JOIN pg_locks l USING (pid)
+WHERE l.locktype = 'virtualxid' AND l.virtualxid = l.virtualtransaction AND a.backend_xmin IS NOT NULL AND a.datname = current_database()
+  AND a.application_name <> 'switchback' AND a.pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
+  AND (a.application_name = 'pg_dump' OR a.backend_type = 'client backend' AND a.xact_start < now() - interval '1 minute')
+  AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass(?) AND indisvalid)

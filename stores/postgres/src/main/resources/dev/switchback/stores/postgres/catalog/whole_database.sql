@@ -8,7 +8,10 @@ SELECT o.class, o.id, o.version FROM (
   UNION ALL SELECT tableoid, oid, typnamespace, xmin::text FROM pg_type WHERE typarray <> 0
   UNION ALL SELECT tableoid, oid, collnamespace, xmin::text FROM pg_collation
   UNION ALL SELECT tableoid, oid, relnamespace,
-                   concat(xmin, ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename))
+                   concat(xmin, ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
+                          ARRAY(SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
+                          ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = c.oid ORDER BY adnum),
+                          ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid ORDER BY indexrelid))
             FROM pg_class c WHERE relkind IN ('v', 'm', 'S', 'f')
   UNION ALL SELECT tableoid, oid, 0, xmin::text FROM pg_extension
   UNION ALL SELECT tableoid, oid, oprnamespace, xmin::text FROM pg_operator
@@ -44,3 +47,20 @@ SELECT 'TABLE', c.relowner, c.relacl, v.definition,
        CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
 FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
 WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)
+
+-- name: parts_of_views
+-- What is attached to some views: the holder, kind, name and definition of each, and the statements that make and drop it.
+SELECT holder, 'view''s ' || kind AS kind, name, definition, dropping || definition AS make, dropping AS unmake
+FROM unnest(${views}) v(id), LATERAL (SELECT identity FROM pg_identify_object('pg_class'::regclass, id, 0)) o(holder), LATERAL (
+  SELECT 'trigger', tgname::text, pg_get_triggerdef(oid) || ';', format('DROP TRIGGER IF EXISTS %I ON %s;', tgname, holder)
+  FROM pg_trigger WHERE tgrelid = id AND tgname NOT LIKE '%switchback\_%'
+  UNION ALL
+  SELECT 'rule', rulename, pg_get_ruledef(oid), format('DROP RULE IF EXISTS %I ON %s;', rulename, holder)
+  FROM pg_rewrite WHERE ev_class = id AND rulename <> '_RETURN'
+  UNION ALL
+  SELECT 'default of', attname, altering || 'SET DEFAULT ' || pg_get_expr(adbin, id) || ';', altering || 'DROP DEFAULT;'
+  FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), format('ALTER VIEW IF EXISTS %s ALTER %I ', holder, attname) altering
+  WHERE adrelid = id
+  UNION ALL
+  SELECT 'index', relname, pg_get_indexdef(oid) || ';', format('DROP INDEX IF EXISTS %s;', oid::regclass)
+  FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = id AND indisvalid) part(kind, name, definition, dropping)

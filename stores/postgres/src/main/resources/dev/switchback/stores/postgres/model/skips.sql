@@ -62,7 +62,7 @@ SELECT CASE WHEN pg_sequence_last_value(seqrelid) < k.due + (k.cap - k.due) / 2 
 FROM ${state}.skips k JOIN pg_sequence ON seqrelid = ${sequenceOfK} WHERE ${isDue} ORDER BY 1 DESC LIMIT 1
 
 -- name: end
-DO $switchback$
+DO $switchback_end$
 DECLARE
   _s record;
 BEGIN
@@ -77,7 +77,7 @@ BEGIN
       EXECUTE format(${advance}, _s.id, _s.resume, _s.step);
     END IF;
   END LOOP;
-END $switchback$;
+END $switchback_end$;
 
 -- name: advance
 -- For format(), of a sequence, a value and its increment. In whole steps, so that a shard keeps to its own share of the values.

@@ -13,7 +13,7 @@ BEGIN
   END IF;
   FOREACH _statement IN ARRAY
     (SELECT structures::json ->> CASE WHEN is_old THEN 'unguard_old' ELSE 'at_contract' END FROM ${move}.move)
-    || ARRAY(
+    || ARRAY[${dropIndexes}, ${liftCaps}] || ARRAY(
 ${triggersAtTheEnd}
     ) || (SELECT format('DROP SCHEMA %s CASCADE', string_agg(name, ', ')) FROM (
             SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback[a-z]*_' || ${dataset} || '$')

@@ -123,6 +123,7 @@ DECLARE
   _rekeyed boolean := false;
   _mapped boolean;
   _deletes numeric;
+  _before_step numeric;
   _tied regclass[] := ${tablesOfKeys};
   -- The keys would refuse _replace.
   _parks boolean := NOT ${isOld} AND ${code}.holds_keys();
@@ -143,8 +144,11 @@ BEGIN
       FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step
     LOOP
       _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
+      _before_step := CASE WHEN _rekeyed AND NOT _step.rekeyed THEN ${code}.noticed_deletes() END;
       _ignored := ${code}.store_watched(_step.keys, _step.records, _replace,
         CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END, _tied);
+      -- Those of a step that changed no key are real.
+      _deletes := _deletes + CASE WHEN _before_step IS NULL THEN 0 ELSE ${code}.noticed_deletes() - _before_step END;
     END LOOP;
   END IF;
   -- A row of a table that the old store lacks may have another key here.

@@ -36,7 +36,7 @@ SELECT EXISTS (SELECT FROM pg_namespace WHERE NOT has_schema_privilege(?::name, 
                AND current_setting('is_superuser') = 'off')
 
 -- name: sequence
-SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache AS cache, s.seqcycle AS cycles,
+SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqstart AS start, s.seqcache AS cache, s.seqcycle AS cycles,
        pg_has_role(c.relowner, 'USAGE') AS ours
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regclass
 

@@ -65,7 +65,7 @@ public record Facts(Blueprint blueprint) {
 
     /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
     public static void inherit(Session session, Names names) {
-        SqlTemplate template = withKinds(names.template()).with("hidesRows", Table.HIDES_ROWS);
+        SqlTemplate template = withKinds(names.template()).with("oldCodeName", Sql.literal(names.oldCode())).with("hidesRows", Table.HIDES_ROWS);
         String earlier = "NULL";
         if (session.hasRelation(template.fill("${oldCode}.agreed"))) {
             session.execute(template.render("codegen/drift/facts#inherit"));
@@ -97,6 +97,7 @@ public record Facts(Blueprint blueprint) {
                         "standingAlone",
                         WholeDatabase.objectsQuery(blueprint.old().layout()))
                 .with("viewAsFact", base.render("catalog/whole_database#view_as_fact"))
+                .with("partsOfViews", WholeDatabase.partsOf("_views"))
                 .with("hasLargeObjects", whole ? "EXISTS (SELECT FROM pg_largeobject_metadata)" : "false")
                 .with("movesWhole", whole && blueprint.move() != null)
                 .with("digest", base.render("codegen/drift/facts#digest"))

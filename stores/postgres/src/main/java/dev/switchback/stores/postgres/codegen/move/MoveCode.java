@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen.move;
 
+import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
@@ -121,6 +122,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 template()
                         .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
+                        .with("dropIndexes", Sql.literal(RowKey.dropIndexes(blueprint.keys().names())))
+                        .with("liftCaps", Sql.literal(new Skips(blueprint.keys().names()).atContract()))
                         .render("move/move_copies#functions"),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }

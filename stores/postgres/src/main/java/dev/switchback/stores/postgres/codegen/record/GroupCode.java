@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen.record;
 
+import java.util.stream.Stream;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.MappedTable;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 public final class GroupCode implements RecordCode {
     private static final String READS = "codegen/record/group#";
     private static final String WRITES = "codegen/record/group_writes#";
+    private static final String KEYLESS = "codegen/record/group_keyless#";
 
     /** About what a record's table and key add to its text. */
     private static final int BYTES_OF_KEY = 64;
@@ -44,7 +46,8 @@ public final class GroupCode implements RecordCode {
             boolean shared,
             String columns,
             String given,
-            String assignments) {}
+            String assignments,
+ List<String> pairings) {}
 
     private final Blueprint blueprint;
     private final Names names;
@@ -75,7 +78,7 @@ public final class GroupCode implements RecordCode {
 
     private Member describe(MappedTable table) {
         RowKey key = new RowKey(names, table);
-        List<Column> settable = LayoutCode.compared(table).stream()
+        List<Column> settable = (key.isShared() ? table.stored() : LayoutCode.compared(table)).stream()
                 .filter(column -> !column.alwaysIdentity())
                 .toList();
         return new Member(
@@ -100,7 +103,21 @@ public final class GroupCode implements RecordCode {
                                         .filter(column -> !column.alwaysIdentity())
                                         .toList()
                                 : settable,
-                        column -> column.quoted() + " = " + given(column)));
+                        column -> column.quoted() + " = " + given(column)),
+                key.isShared() && !settable.isEmpty() ? pairings(table) : List.of());
+    }
+
+    /** No UPDATE can change an identity, so that must be equal too. */
+    private static List<String> pairings(MappedTable table) {
+        String identities = Sql.join(
+                "", table.stored().stream().filter(Column::alwaysIdentity).toList(), column -> ", r." + column.quoted());
+        return Stream.concat(
+                        table.table().uniqueColumns().stream()
+                                .filter(table.storedNames()::containsAll)
+                                .map(columns -> "CASE WHEN ROW(%1$s) IS NOT NULL THEN ROW(%1$s%2$s)::text END"
+                                        .formatted(Sql.columns("r.", columns), identities)),
+                        Stream.of("ROW(l.k2" + identities + ")::text", "ROW(0" + identities + ")::text"))
+                .toList();
     }
 
     private String held(Column column) {
@@ -147,16 +164,16 @@ public final class GroupCode implements RecordCode {
         boolean moving = blueprint.move() != null;
         SqlTemplate filled = template.with("batchSize", KeyBatches.SIZE)
                 .with("forgiving", moving ? "" : template.render(WRITES + "forgiving"))
+                .with("movesWhole", moving && WholeDatabase.isHeldBy(blueprint.old().layout()))
+                .with("unruled", Sql.textArray(blueprint.tables().stream()
+                        .filter(table -> table.sharesKeys() && table.table().uniqueColumns().isEmpty())
+                        .map(MappedTable::name)
+                        .toList()))
                 .with("keysOfBoth", template.render(WRITES + "keys_of_both"))
                 .with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"));
         return filled.render(WRITES + "capturing") + "\n" + new GroupPlans(blueprint).triggerFunctions(filled) + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
-                + (moving ? "\n" + truncating(Objects.requireNonNull(blueprint.move())) : "");
-    }
-
-    private String truncating(Move move) {
-        return template.with("movesWhole", WholeDatabase.isHeldBy(move.layout()))
-                .render(WRITES + "truncating");
+                + (moving ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing") : "");
     }
 
     /** For the step that puts the functions in place. A move's old store has built its indexes beforehand, with no lock. */
@@ -184,7 +201,7 @@ public final class GroupCode implements RecordCode {
 
     @Override
     public String storeExactly() {
-        return template.render(WRITES + "storing") + new GroupPlans(blueprint).storing(template);
+        return template.render(WRITES + "storing") + "\n" + template.render(KEYLESS + "storing") + new GroupPlans(blueprint).storing(template);
     }
 
     @Override

@@ -70,6 +70,7 @@ BEGIN
            CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
                 THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
     FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL SELECT *, NULL, NULL, NULL, NULL FROM (${partsOfViews}) s
     UNION ALL
     SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE ${hasLargeObjects}
     UNION ALL
@@ -261,7 +262,10 @@ FROM marked WHERE purpose IN ('record', 'mapping', 'capture')
 
 -- name: inherit
 -- New functions settle no definition but those of the columns, for which they were made.
-DELETE FROM ${code}.agreed WHERE NOT (kind = 'blind spots' OR kind = 'column' OR kind IN (${ofAColumn})
+-- Those of format 5 knew no parts of views. environment.sql finds any that they let pass.
+DELETE FROM ${code}.agreed WHERE NOT (
+  starts_with(kind, 'view''s ') AND (SELECT prosrc !~ 'view''''s ' FROM pg_proc WHERE oid = to_regproc(${oldCodeName} || '.read_facts')) IS TRUE
+  OR kind = 'blind spots' OR kind = 'column' OR kind IN (${ofAColumn})
   AND (holder, name) NOT IN (SELECT holder, name FROM ${oldCode}.agreed WHERE kind = 'column'));
 INSERT INTO ${code}.agreed SELECT * FROM ${oldCode}.agreed a
 WHERE kind NOT IN ('column', 'blind spots') AND NOT EXISTS (SELECT FROM ${code}.agreed WHERE (holder, kind, name) = (a.holder, a.kind, a.name))

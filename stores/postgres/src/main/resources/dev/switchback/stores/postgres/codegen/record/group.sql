@@ -6,7 +6,9 @@
 CREATE TYPE ${code}.member AS (
   name text, width integer, source text, aliases text, row_type text, fields text,
   key text, indexed text, sought text, matches text, hashed boolean, shared boolean,
-  columns text, given text, assignments text);
+  columns text, given text, assignments text,
+  -- For a table with no key: each is equal for two forms of one row. The last holds only if an UPDATE wrote them.
+  pairings text[]);
 
 CREATE FUNCTION ${code}.member(_name text) RETURNS ${code}.member LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN

@@ -78,16 +78,18 @@ CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size i
 LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY[ROW(_name, coalesce(_old[1], _new[1]))::${code}.key];
+  _later boolean;
   _ignored text;
 BEGIN
   IF cardinality(coalesce(_old, _new)) > 1 OR _old <> _new THEN
     _keys := ${keysOfBoth};
   END IF;
-  _ignored := ${code}.capture(_keys);
+  _later := CASE WHEN _old IS NULL AND _name = ANY (${unruled}) THEN ${code}.captures_later(_name, _new) END IS TRUE;
+  _ignored := CASE WHEN NOT _later THEN ${code}.capture(_keys) END;
   IF ${isOld} THEN
     -- The size is as stored, and compression makes a value at most 255 times smaller.
     _ignored := CASE WHEN _size > 65536 THEN ${code}.require_carriable(_keys, true) END;
-  ELSIF current_setting(${writtenLink}, true) <> '' THEN
+  ELSIF NOT _later AND current_setting(${writtenLink}, true) <> '' THEN
     -- What a key's action writes is a part of the step, which leaves the old store's own action nothing to do.
     _ignored := ${code}.note_step(_keys, coalesce(_old <> _new, _level = 'ROW'),
                                   _level = 'STATEMENT' AND pg_trigger_depth() = 1, current_setting(${statement}, true));
@@ -127,13 +129,14 @@ LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN format(
     CASE WHEN _change = 'delete' THEN 'DELETE FROM %1$s t USING %2$s WHERE %3$s'
-         WHEN _change = 'update' THEN 'UPDATE %1$s t SET %5$s FROM %2$s, unnest(ARRAY[k.held::%4$s]) r WHERE %3$s'
+         WHEN _change = 'update' THEN 'UPDATE %1$s t SET %5$s FROM %2$s, unnest(ARRAY[%8$s::%4$s]) r WHERE %3$s'
          ELSE 'INSERT INTO %1$s (%6$s) OVERRIDING SYSTEM VALUE SELECT %7$s FROM %2$s, ' || CASE WHEN _m.shared
            THEN 'unnest(k.held::text[]) e(held), unnest(ARRAY[ltrim(e.held, ''0123456789'')::%4$s]) r,
                  generate_series(1, split_part(e.held, ''('', 1)::bigint)'
            ELSE 'unnest(ARRAY[k.held::%4$s]) r' END END,
-    _m.source, _records || ' k(k1, k2, held)', _m.matches, _m.row_type, _m.assignments,
-    _m.columns, _m.given);
+    _m.source, _records || ' k(k1, k2, held)',
+    _m.matches || CASE WHEN _m.shared THEN ' AND t.tableoid = (k.held::text[])[1]::oid AND t.ctid = (k.held::text[])[2]::tid' ELSE '' END,
+    _m.row_type, _m.assignments, _m.columns, _m.given, CASE WHEN _m.shared THEN '(k.held::text[])[3]' ELSE 'k.held' END);
 END $switchback$;
 
 -- One kind of change to one table.
@@ -148,14 +151,18 @@ BEGIN
     RETURN ARRAY[ROW('update', (_held[1]).${firstKeyField}, _records)::${code}.change];
   END IF;
   RETURN ARRAY(
-    SELECT ROW(kind, (record).${firstKeyField}, array_agg(record))::${code}.change
-    FROM (SELECT unnest(_held) AS held, unnest(_records) AS wanted) pair,
-      -- Rows that share a key are held as an array. They are replaced, since nothing tells which has become which.
-      LATERAL (SELECT (starts_with((held).rows, '(') AND (wanted).rows IS NOT NULL) IS TRUE) u(stays),
-      LATERAL (VALUES (1, 'delete', held, NOT stays), (2, 'update', wanted, stays), (3, 'insert', wanted, NOT stays))
-        c(turn, kind, record, applies)
-    WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows AND applies AND (record).rows IS NOT NULL
-    GROUP BY turn, kind, (record).${firstKeyField} ORDER BY turn, kind, (record).${firstKeyField});
+    WITH pair AS (
+      SELECT held, wanted, coalesce((held).${firstKeyField}, (wanted).${firstKeyField}) AS name,
+             starts_with(coalesce((held).rows, (wanted).rows), '(') AS keyed
+      FROM (SELECT unnest(_held) AS held, unnest(_records) AS wanted) p WHERE (held).rows COLLATE "C" IS DISTINCT FROM (wanted).rows)
+    SELECT ROW(kind, name, records)::${code}.change FROM (
+      SELECT CASE WHEN (held).rows IS NULL THEN 'insert' WHEN (wanted).rows IS NULL THEN 'delete' ELSE 'update' END, name,
+             array_agg(CASE WHEN (wanted).rows IS NULL THEN held ELSE wanted END)
+      FROM pair WHERE keyed GROUP BY 1, 2
+      UNION ALL
+      SELECT c.* FROM (SELECT name, array_agg(held), array_agg(wanted) FROM pair WHERE NOT keyed GROUP BY 1) t(name, held, wanted),
+        ${code}.keyless_changes(${code}.member(t.name), held, wanted) c) c(kind, name, records)
+    ORDER BY array_position('{delete, update, insert}', kind), name COLLATE "C");
 END $switchback$;
 
 -- Foreign keys are checked at a statement's end, so in one statement the changes need no order, and may form cycles.
