@@ -25,10 +25,13 @@ final class LinkSequences {
         }
         dueNanos = System.nanoTime() + BETWEEN.toNanos();
         // Until its readmit has ended, the old store may be a restored one whose sequences are behind.
-        ends.next().fences().read().ifPresent(ofNew -> ends.old()
+        ends.next()
                 .fences()
                 .read()
-                .filter(ofOld -> ofOld.valid() && !ofOld.reconciling() && !ofOld.alone())
-                .ifPresent(ofOld -> ends.next().side().tendSequences(ofNew, ofOld)));
+                .ifPresent(ofNew -> ends.old()
+                        .fences()
+                        .read()
+                        .filter(ofOld -> ofOld.valid() && !ofOld.reconciling() && !ofOld.alone())
+                        .ifPresent(ofOld -> ends.next().side().tendSequences(ofNew, ofOld)));
     }
 }

@@ -25,7 +25,8 @@ class KeylessTablesTest {
                     INSERT INTO visits VALUES ('a'); UPDATE visits SET page = 'c' WHERE page = 'b';
                     DELETE FROM visits WHERE ctid = (SELECT min(ctid) FROM visits WHERE page = 'a')"""));
 
-            assertThat(rig.old.texts("SELECT what FROM audit ORDER BY id")).containsExactly("INSERT", "UPDATE", "DELETE");
+            assertThat(rig.old.texts("SELECT what FROM audit ORDER BY id"))
+                    .containsExactly("INSERT", "UPDATE", "DELETE");
             assertThat(rig.old.texts("TABLE visits")).containsExactlyInAnyOrder("a", "a", "c");
         }
     }
@@ -38,7 +39,8 @@ class KeylessTablesTest {
                 INSERT INTO reviews VALUES ('a', 1), ('b', 2)""").start().fill().cutOver()) {
             Rig.served(rig.wrapped("UPDATE products SET n = n + 1; UPDATE products SET code = 'c' WHERE code = 'b'"));
 
-            assertThat(rig.old.texts("SELECT code || n FROM products JOIN reviews ON product = code")).containsExactlyInAnyOrder("a2", "c3");
+            assertThat(rig.old.texts("SELECT code || n FROM products JOIN reviews ON product = code"))
+                    .containsExactlyInAnyOrder("a2", "c3");
         }
     }
 
@@ -74,7 +76,10 @@ class KeylessTablesTest {
 
     @Test
     void amendRefusesToTakeAwayTheKeyByWhichRowsMove() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup("CREATE TABLE likes (who int NOT NULL, what int NOT NULL); CREATE UNIQUE INDEX one ON likes (who)").start().fill()) {
+        try (MoveRig rig = MoveRig.ofGroup(
+                        "CREATE TABLE likes (who int NOT NULL, what int NOT NULL); CREATE UNIQUE INDEX one ON likes (who)")
+                .start()
+                .fill()) {
             rig.old.alter("DROP INDEX one; CREATE UNIQUE INDEX wider ON likes (who, what)");
 
             assertThatThrownBy(rig::surveyForAmend).hasMessageContaining("apart by (who)");
@@ -92,7 +97,8 @@ class KeylessTablesTest {
             rig.forgetTheOldRun();
             rig.old.alter("SELECT " + NAMES.code() + ".free_this_copy()");
 
-            assertThat(rig.old.texts("SELECT relname FROM pg_class WHERE relname ~ 'switchback'")).isEmpty();
+            assertThat(rig.old.texts("SELECT relname FROM pg_class WHERE relname ~ 'switchback'"))
+                    .isEmpty();
         }
     }
 }

@@ -17,7 +17,9 @@ class SetSequencesTest {
 
     @Test
     void aWholeDatabasesValuesGoWithEachHandoffAndOutlastARestore() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup(JOBS + "CREATE SEQUENCE ticket; SELECT setval('ticket', 50)").start().fill()) {
+        try (MoveRig rig = MoveRig.ofGroup(JOBS + "CREATE SEQUENCE ticket; SELECT setval('ticket', 50)")
+                .start()
+                .fill()) {
             Database next = rig.next.getFirst();
             Database.Backup before = rig.backUp(rig.old);
             rig.cutOver();
@@ -31,7 +33,8 @@ class SetSequencesTest {
             assertThat(insert(rig.restore(before))).isBetween(5_000_000_004L, 5_000_002_000L);
 
             rig.remove().release();
-            assertThat(rig.old.texts("SELECT DISTINCT max_value FROM pg_sequences")).containsExactly("" + Long.MAX_VALUE);
+            assertThat(rig.old.texts("SELECT DISTINCT max_value FROM pg_sequences"))
+                    .containsExactly("" + Long.MAX_VALUE);
         }
     }
 
@@ -64,9 +67,11 @@ class SetSequencesTest {
 
     @Test
     void aListOfTablesGoesOnWithNoGapUnlessATableThatStaysDrawsToo() throws SQLException {
-        String shared = "CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no'); CREATE TABLE stays (no int8 DEFAULT nextval('no'))";
+        String shared =
+                "CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no'); CREATE TABLE stays (no int8 DEFAULT nextval('no'))";
         try (MoveRig rig = MoveRig.ofGroup(JOBS + shared, "jobs").start().fill().cutOver()) {
-            assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') || ' ' || (nextval('no') > 1e9)")).containsExactly("10 true");
+            assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') || ' ' || (nextval('no') > 1e9)"))
+                    .containsExactly("10 true");
             assertThat(rig.old.texts("SELECT nextval('no')")).containsExactly("10");
         }
     }
@@ -76,7 +81,10 @@ class SetSequencesTest {
         try (MoveRig rig = dataset().start().fill()) {
             Database.Backup before = rig.backUp(rig.old);
             rig.old.alter("SELECT nextval('jobs_id_seq')");
-            awaitTrue(rig, rig.next.getFirst(), Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{10}' FROM ${move}.links"));
+            awaitTrue(
+                    rig,
+                    rig.next.getFirst(),
+                    Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{10}' FROM ${move}.links"));
 
             assertThat(insert(rig.restore(before))).isGreaterThan(10);
         }
@@ -84,7 +92,9 @@ class SetSequencesTest {
 
     @Test
     void aTransactionThatRestartsASequenceHoldsUpNoOtherTablesWriter() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup(JOBS + "CREATE TABLE log (id serial PRIMARY KEY)").start().fill();
+        try (MoveRig rig = MoveRig.ofGroup(JOBS + "CREATE TABLE log (id serial PRIMARY KEY)")
+                        .start()
+                        .fill();
                 Connection open = rig.old.connectOwner()) {
             Database.execute(open, "BEGIN; ALTER SEQUENCE log_id_seq RESTART");
 

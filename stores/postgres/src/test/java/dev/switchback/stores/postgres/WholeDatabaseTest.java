@@ -179,8 +179,11 @@ class WholeDatabaseTest {
                     CREATE VIEW safe AS TABLE team; CREATE FUNCTION spare() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
                     CREATE TRIGGER spare INSTEAD OF DELETE ON safe FOR EACH ROW EXECUTE FUNCTION spare()""");
 
-            rig.amend().awaitFacts(facts -> facts.mirror().cutoverBlockers().isEmpty()).cutOver();
-            Rig.served(rig.wrapped("DELETE FROM names; DELETE FROM safe; UPDATE names SET name = DEFAULT WHERE id = 1"));
+            rig.amend()
+                    .awaitFacts(facts -> facts.mirror().cutoverBlockers().isEmpty())
+                    .cutOver();
+            Rig.served(
+                    rig.wrapped("DELETE FROM names; DELETE FROM safe; UPDATE names SET name = DEFAULT WHERE id = 1"));
 
             assertThat(rig.old.texts("SELECT name FROM team ORDER BY id")).containsExactly("none", "b");
             rig.next.getFirst().alter("REFRESH MATERIALIZED VIEW CONCURRENTLY total");

@@ -92,9 +92,13 @@ public record Group(Layout layout) {
     /** A move finds a table's rows by the key that it had at {@code start}. */
     public static void refuseLostKeys(Mapping group, Map<String, String> definitions, Refusals refusals) {
         for (MappedTable table : group.tables()) {
-            RowKey.Choice key = Json.read(definitions.getOrDefault(table.name(), rowDefinition(table, List.of())), Row.class).key();
+            RowKey.Choice key = Json.read(
+                            definitions.getOrDefault(table.name(), rowDefinition(table, List.of())), Row.class)
+                    .key();
             if (!key.shared()
-                    && table.table().indexes().stream().noneMatch(index -> index.key() && Set.copyOf(key.columns()).equals(Set.copyOf(index.columns())))) {
+                    && table.table().indexes().stream()
+                            .noneMatch(index ->
+                                    index.key() && Set.copyOf(key.columns()).equals(Set.copyOf(index.columns())))) {
                 refusals.add(
                         "cannot_amend",
                         "the move tells the rows of " + table.name() + " apart by (" + String.join(", ", key.columns())

@@ -170,7 +170,9 @@ public record RowKey(Names names, MappedTable table) {
 
     /** Those of the key's columns whose text may stand for another value, by which no row would be found. */
     public List<Column> doubtfulColumns() {
-        return keyColumns().stream().filter(column -> !isShared() && !printsExactly(column)).toList();
+        return keyColumns().stream()
+                .filter(column -> !isShared() && !printsExactly(column))
+                .toList();
     }
 
     /** A condition on {@code t}. */
@@ -200,7 +202,8 @@ public record RowKey(Names names, MappedTable table) {
 
     private static List<Column> hashable(List<Column> columns, boolean shared) {
         return columns.stream()
-                .filter(column -> column.deterministic() && (printsExactly(column) || (shared && partsKeylessRows(column.baseType()))))
+                .filter(column -> column.deterministic()
+                        && (printsExactly(column) || (shared && partsKeylessRows(column.baseType()))))
                 .toList();
     }
 
@@ -217,7 +220,12 @@ public record RowKey(Names names, MappedTable table) {
                 ? "0::bigint"
                 : "pg_catalog.hash_record_extended(ROW(%s), 0)"
                         .formatted(Sql.list(
-                                hashed(), column -> prefix + column.quoted() + (isCaseless(column) || HASHED_AS_TEXT.contains(column.baseType()) ? "::text" : "")));
+                                hashed(),
+                                column -> prefix
+                                        + column.quoted()
+                                        + (isCaseless(column) || HASHED_AS_TEXT.contains(column.baseType())
+                                                ? "::text"
+                                                : "")));
     }
 
     private static boolean isCaseless(Column column) {

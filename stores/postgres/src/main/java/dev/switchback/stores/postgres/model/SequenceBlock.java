@@ -135,7 +135,8 @@ public record SequenceBlock(
     public String onNewShard(int shard) {
         long first = start + shard * step;
         return "ALTER SEQUENCE " + name + " INCREMENT " + step * shards + " MINVALUE " + options.min() + " MAXVALUE "
-                + options.max() + " START " + (shards == 1 ? options.start() : first) + " RESTART " + first + " CACHE " + options.cache() + ";";
+                + options.max() + " START " + (shards == 1 ? options.start() : first) + " RESTART " + first + " CACHE "
+                + options.cache() + ";";
     }
 
     public String capOld() {

@@ -9,7 +9,6 @@ import dev.switchback.stores.postgres.shard.DatasetShard;
 record PostgresSequenceLoans(DatasetShard datasetShard, DatasetShard peer, boolean isOld) implements SequenceLoans {
     private static final String NONE = "{}";
 
-
     @Override
     public Places giveUp(Epoch handoff) {
         return new Places(call(isOld ? "lend_sequences(?)" : "give_back_sequences(?)", handoff.value()));
@@ -34,7 +33,8 @@ record PostgresSequenceLoans(DatasetShard datasetShard, DatasetShard peer, boole
         String raised;
         try (Session session = peer.server().foreground()) {
             raised = session.hasRelation(table)
-                    ? session.texts("SELECT ARRAY(SELECT r FROM " + table + " r)::text").getFirst()
+                    ? session.texts("SELECT ARRAY(SELECT r FROM " + table + " r)::text")
+                            .getFirst()
                     : NONE;
         }
         if (!raised.equals(NONE)) {

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.api.Standing;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -20,6 +19,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.Preparing;
@@ -143,9 +143,7 @@ public record PostgresSide(
 
     @Override
     public Optional<SequenceLoans> sequenceLoans() {
-        return move.hasOneLink() && !move.transplant().sequences().isEmpty()
-                ? Optional.of(loans())
-                : Optional.empty();
+        return move.hasOneLink() && !move.transplant().sequences().isEmpty() ? Optional.of(loans()) : Optional.empty();
     }
 
     PostgresSequenceLoans loans() {
@@ -155,9 +153,14 @@ public record PostgresSide(
     @Override
     public void tendSequences(Standing own, Standing ofOld) {
         try (Session session = datasetShard.server().background()) {
-            if (session.isTrue("SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".tend_sequences")) {
+            if (session.isTrue(
+                    "SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".tend_sequences")) {
                 session.texts(
-                        datasetShard.names().template().fill("SELECT ${code}.hear_sequences(?, ?::bigint[], ?::bigint[]), ${code}.tend_sequences()"),
+                        datasetShard
+                                .names()
+                                .template()
+                                .fill(
+                                        "SELECT ${code}.hear_sequences(?, ?::bigint[], ?::bigint[]), ${code}.tend_sequences()"),
                         link,
                         own.peerSequences(),
                         ofOld.sequences());

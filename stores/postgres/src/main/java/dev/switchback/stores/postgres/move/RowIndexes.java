@@ -1,16 +1,16 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.stores.api.LockHolder;
-import dev.switchback.stores.postgres.sql.SqlTemplate;
-import dev.switchback.stores.postgres.jdbc.Session;
-import java.util.List;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.RowKey;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
 
 /** Gives a group's tables the indexes that their {@link RowKey}s need, while they are being written. */
 record RowIndexes(DatasetShard datasetShard, Move move) {
@@ -33,8 +33,8 @@ record RowIndexes(DatasetShard datasetShard, Move move) {
 
     /** A concurrent build waits for every older snapshot, and would name nobody meanwhile. */
     private static void build(Session session, RowKey.Index index) {
-        List<LockHolder> readers =
-                session.records(new SqlTemplate().render("catalog/group#long_readers"), LockHolder.class, index.qualifiedName());
+        List<LockHolder> readers = session.records(
+                new SqlTemplate().render("catalog/group#long_readers"), LockHolder.class, index.qualifiedName());
         if (readers.isEmpty()) {
             Builder.build(session, new MoveSchema.Index(index.qualifiedName(), index.create("CONCURRENTLY")));
         } else if (!session.hasRelation(index.qualifiedName())

@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Names;
@@ -35,13 +34,8 @@ record Finishing(Session session, SchemaExport cargo) {
                 keys.add(new Key(key.relation(), key.name(), key.statements()));
             }
         }
-        Object sequences = cargo.objects().stream()
-                .filter(Definition::isSequence)
-                .map(Definition::identity)
-                .toArray(String[]::new);
         return Sql.script(List.of(
                 rules(),
-                Sql.script(session.texts(new SqlTemplate().render(TEMPLATES + "starts"), sequences)),
                 keys.isEmpty()
                         ? ""
                         : names.template()

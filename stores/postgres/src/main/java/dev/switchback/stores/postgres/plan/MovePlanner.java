@@ -161,8 +161,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 "give every new shard the same objects and roles");
         NewShardRehearsal.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
-        boolean lends =
-                request.layout().holdsAGroup() && !groundwork.blocks().isEmpty();
+        boolean lends = request.layout().holdsAGroup() && !groundwork.blocks().isEmpty();
         if (lends) {
             remarks.note(SequenceBlock.LENT);
         }

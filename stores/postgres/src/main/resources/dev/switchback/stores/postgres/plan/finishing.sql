@@ -1,10 +1,5 @@
 -- The last statements of a group's contract, which leave the new store's definitions as the old store's were.
 
--- name: starts
--- A sequence goes on from where it is.
-SELECT format('ALTER SEQUENCE IF EXISTS %s START WITH %s;', name, seqstart)
-FROM unnest(?::text[]) name JOIN pg_sequence ON seqrelid = name::regclass ORDER BY 1
-
 -- name: leaves
 SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf ORDER BY 1
 

@@ -65,7 +65,9 @@ public record Facts(Blueprint blueprint) {
 
     /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
     public static void inherit(Session session, Names names) {
-        SqlTemplate template = withKinds(names.template()).with("oldCodeName", Sql.literal(names.oldCode())).with("hidesRows", Table.HIDES_ROWS);
+        SqlTemplate template = withKinds(names.template())
+                .with("oldCodeName", Sql.literal(names.oldCode()))
+                .with("hidesRows", Table.HIDES_ROWS);
         String earlier = "NULL";
         if (session.hasRelation(template.fill("${oldCode}.agreed"))) {
             session.execute(template.render("codegen/drift/facts#inherit"));

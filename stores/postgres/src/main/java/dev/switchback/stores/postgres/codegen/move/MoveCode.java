@@ -1,11 +1,10 @@
 package dev.switchback.stores.postgres.codegen.move;
 
-import dev.switchback.stores.postgres.catalog.RowKey;
-import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -22,6 +21,7 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -122,7 +122,9 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 template()
                         .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
-                        .with("dropIndexes", Sql.literal(RowKey.dropIndexes(blueprint.keys().names())))
+                        .with(
+                                "dropIndexes",
+                                Sql.literal(RowKey.dropIndexes(blueprint.keys().names())))
                         .with("liftCaps", Sql.literal(new Skips(blueprint.keys().names()).atContract()))
                         .render("move/move_copies#functions"),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));

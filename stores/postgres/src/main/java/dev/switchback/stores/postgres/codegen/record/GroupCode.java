@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.codegen.record;
 
-import java.util.stream.Stream;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.MappedTable;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Fills in group.sql and group_writes.sql. A group has the same functions however many tables it has. */
 public final class GroupCode implements RecordCode {
@@ -47,7 +47,7 @@ public final class GroupCode implements RecordCode {
             String columns,
             String given,
             String assignments,
- List<String> pairings) {}
+            List<String> pairings) {}
 
     private final Blueprint blueprint;
     private final Names names;
@@ -78,9 +78,8 @@ public final class GroupCode implements RecordCode {
 
     private Member describe(MappedTable table) {
         RowKey key = new RowKey(names, table);
-        List<Column> settable = (key.isShared() ? table.stored() : LayoutCode.compared(table)).stream()
-                .filter(column -> !column.alwaysIdentity())
-                .toList();
+        List<Column> settable = (key.isShared() ? table.stored() : LayoutCode.compared(table))
+                .stream().filter(column -> !column.alwaysIdentity()).toList();
         return new Member(
                 table.name(),
                 table.table().columns().size(),
@@ -110,7 +109,9 @@ public final class GroupCode implements RecordCode {
     /** No UPDATE can change an identity, so that must be equal too. */
     private static List<String> pairings(MappedTable table) {
         String identities = Sql.join(
-                "", table.stored().stream().filter(Column::alwaysIdentity).toList(), column -> ", r." + column.quoted());
+                "",
+                table.stored().stream().filter(Column::alwaysIdentity).toList(),
+                column -> ", r." + column.quoted());
         return Stream.concat(
                         table.table().uniqueColumns().stream()
                                 .filter(table.storedNames()::containsAll)
@@ -164,16 +165,23 @@ public final class GroupCode implements RecordCode {
         boolean moving = blueprint.move() != null;
         SqlTemplate filled = template.with("batchSize", KeyBatches.SIZE)
                 .with("forgiving", moving ? "" : template.render(WRITES + "forgiving"))
-                .with("movesWhole", moving && WholeDatabase.isHeldBy(blueprint.old().layout()))
-                .with("unruled", Sql.textArray(blueprint.tables().stream()
-                        .filter(table -> table.sharesKeys() && table.table().uniqueColumns().isEmpty())
-                        .map(MappedTable::name)
-                        .toList()))
+                .with(
+                        "movesWhole",
+                        moving && WholeDatabase.isHeldBy(blueprint.old().layout()))
+                .with(
+                        "unruled",
+                        Sql.textArray(blueprint.tables().stream()
+                                .filter(table -> table.sharesKeys()
+                                        && table.table().uniqueColumns().isEmpty())
+                                .map(MappedTable::name)
+                                .toList()))
                 .with("keysOfBoth", template.render(WRITES + "keys_of_both"))
                 .with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"));
         return filled.render(WRITES + "capturing") + "\n" + new GroupPlans(blueprint).triggerFunctions(filled) + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
-                + (moving ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing") : "");
+                + (moving
+                        ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing")
+                        : "");
     }
 
     /** For the step that puts the functions in place. A move's old store has built its indexes beforehand, with no lock. */
@@ -201,7 +209,8 @@ public final class GroupCode implements RecordCode {
 
     @Override
     public String storeExactly() {
-        return template.render(WRITES + "storing") + "\n" + template.render(KEYLESS + "storing") + new GroupPlans(blueprint).storing(template);
+        return template.render(WRITES + "storing") + "\n" + template.render(KEYLESS + "storing")
+                + new GroupPlans(blueprint).storing(template);
     }
 
     @Override
