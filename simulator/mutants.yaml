@@ -46,7 +46,7 @@
   file: postgres/move/move_plain_layout.sql
   text: &guard 'NOT IN (TABLE held);'
   replacement: 'IS NOT NULL;'
-  model: {file: MemoryCopies.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
+  test: stores/postgres postgres/PlainRowsTest#norDoesItBringBackARecordWhenNothingElseIsInItsWay
 - name: move-copy-records
   rule: The copy of mapped records is guarded too
   file: postgres/move/move_ranges.sql
@@ -60,7 +60,7 @@
   replacement: 'NOT IN (SELECT * FROM held WHERE k1 IN (SELECT id FROM things));'
   model:
     file: MemoryCopies.java
-    text: *held
+    text: '!side.disk().versions.containsKey(item.key())'
     replacement: '!side.disk().versions.containsKey(item.key()) || !side.disk().rows.containsKey(item.key())'
 - name: tombstones-records
   rule: And it stops the copy of mapped records

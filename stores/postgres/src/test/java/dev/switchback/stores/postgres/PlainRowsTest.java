@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.Contents.Digest;
 import dev.switchback.stores.api.PlainRows;
@@ -81,6 +82,20 @@ class PlainRowsTest {
             assertThat(rows(rig, 0, false).copyIn(range, read)).isEqualTo(Outcome.STORED);
 
             assertThat(rows(rig, 0, false).copyIn(range, read)).isEqualTo(Outcome.MOVED_ON);
+            assertThat(rig.newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
+        }
+    }
+
+    /** A later update would make an unguarded chunk fail on the table's key. A delete leaves nothing to fail on. */
+    @Test
+    void norDoesItBringBackARecordWhenNothingElseIsInItsWay() throws SQLException {
+        try (MoveRig rig = divided(rig(SCHEMA, false).start(), 1)) {
+            Range range = first(rig, 0);
+            Share read = rows(rig, 0, true).copyOut(range, 100, ONE_LINK).getFirst();
+            Rig.served(rig.send(Operation.Kind.DELETE, "3", null));
+
+            assertThat(rows(rig, 0, false).copyIn(range, read)).isEqualTo(Outcome.STORED);
+
             assertThat(rig.newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
         }
     }
