@@ -14,6 +14,9 @@ In a group only foreign keys refer to a sequence's values, and every table's sch
 A design of 0.5 stays in the log, so the stores are mended instead (`LowBlocks`). When an agent takes a link up, it looks for sequences with under 100 million values left whose columns hold more than the design says.
 It moves the new store's copy up, and then raises the old one's cap. Rewriting the design as it is read was weighed: the new store has no foreign keys from which to reach the same limit.
 
+At first it asked only how much the columns hold. An independent tester (a model) upgraded a move whose table had range partitions, and its inserts then failed (`ops-upgrade-raises-ids-past-rules`).
+It now tries the value on partitions, checks and domains as `plan` does, and leaves the block where it is if one rejects it (`butNotPastWhatACheckTakes`).
+
 ## Cost
 A mended move's ids jump at cutover. A detached one is mended only once it is attached again or removed.
 

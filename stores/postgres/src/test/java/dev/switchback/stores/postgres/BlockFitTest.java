@@ -150,6 +150,20 @@ class BlockFitTest {
         }
     }
 
+    @Test
+    void butNotPastWhatACheckTakes() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE accounts (id bigserial PRIMARY KEY CHECK (id < 1000000)); GRANT ALL ON accounts_id_seq TO PUBLIC;
+                CREATE TABLE countries (id smallint REFERENCES accounts)""", "accounts")) {
+            rig.start().fill().cutOver().stopAgent();
+            rig.old.alter("DROP TABLE countries");
+
+            rig.side(false).raiseLowBlocks();
+
+            Rig.served(rig.startAgent().wrapped("INSERT INTO accounts DEFAULT VALUES"));
+        }
+    }
+
     private static boolean hasRoom(Database store) {
         try {
             return store.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9")

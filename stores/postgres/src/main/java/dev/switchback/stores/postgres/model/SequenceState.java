@@ -141,6 +141,10 @@ public record SequenceState(
                     .toList();
         }
 
+        public static List<Holder> fedBy(Session session, String sequence) {
+            return withFed(Draw.all(session).stream().filter(draw -> draw.isPlainlyOf(sequence)).toList(), List.of());
+        }
+
         public static List<Holder> in(Mapping old, List<Draw> feeds) {
             return withFed(
                     feeds,
@@ -153,10 +157,7 @@ public record SequenceState(
 
     /** The most that a group's columns can take of a sequence that has come to {@code top}. Needs an empty search path. */
     public static long heldInAGroup(Session session, String name, long top) {
-        List<Draw> feeds = Draw.all(session).stream()
-                .filter(draw -> draw.isPlainlyOf(name))
-                .toList();
-        return widths(session, Holder.withFed(feeds, List.of())).stream()
+        return widths(session, Holder.fedBy(session, name)).stream()
                 .filter(width -> width.fed() || width.holds() > top)
                 .mapToLong(Width::holds)
                 .min()

@@ -23,6 +23,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.codegen.drift.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.BlockFit;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.model.SequenceBlock;
@@ -119,8 +120,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         session.begin(""), release.number(), origin, origin.cargo(), new Remarks())));
         // After cutover the old store is given each new value too.
         inspector.onShard(store, 0, (session, shard) -> {
-            new BlockFit(session.begin(""), origin.sequences(), blocks)
-                    .require(sequence -> SequenceState.Holder.in(origin.mapping(), sequence.feeds()));
+            new BlockFit(session.begin("")).require(origin.sequences(), blocks, sequence -> SequenceState.Holder.in(origin.mapping(), sequence.feeds()));
             return shard;
         });
         return new Groundwork(

@@ -23,6 +23,7 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.BlockFit;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.MoveSchema;
@@ -149,8 +150,7 @@ record NewShardRehearsal(
                 + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
         run("SAVEPOINT contract; CREATE SCHEMA IF NOT EXISTS "
                 + Names.of(plan.dataset()).state() + ";" + Sql.script(atContract));
-        new BlockFit(session, origin.sequences(), blocks)
-                .require(sequence -> Holder.withFed(
+        new BlockFit(session).require(origin.sequences(), blocks, sequence -> Holder.withFed(
                         draws.stream()
                                 .filter(draw -> draw.isPlainlyOf(sequence.name()))
                                 .toList(),

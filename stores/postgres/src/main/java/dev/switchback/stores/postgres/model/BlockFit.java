@@ -1,10 +1,8 @@
-package dev.switchback.stores.postgres.plan;
+package dev.switchback.stores.postgres.model;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.SequenceBlock;
-import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.SequenceState.Holder;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -19,7 +17,7 @@ import java.util.stream.Stream;
  *
  * @param session in a transaction
  */
-record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlock> blocks) {
+public record BlockFit(Session session) {
     private static final int ROWS_TRIED = 1_000;
 
     /** The label of a table's {@code partitions} is its name. */
@@ -33,45 +31,47 @@ record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlo
             boolean partitions,
             List<String> leaves) {}
 
-    void require(Function<SequenceState, List<Holder>> holdersOf) {
+    /** What rejects a value, in the words of a refusal. */
+    public record Obstacle(String what, String remedy) {}
+
+    public void require(List<SequenceState> sequences, List<SequenceBlock> blocks, Function<SequenceState, List<Holder>> holdersOf) {
         Refusals refusals = new Refusals();
         for (SequenceState sequence : sequences) {
             blocks.stream()
                     .filter(block -> block.name().equals(sequence.name()))
-                    .forEach(block -> check(sequence, block, Json.text(holdersOf.apply(sequence)), refusals));
+                    .forEach(block -> obstacles(holdersOf.apply(sequence), sequence.next(), block.firstValues())
+                            .forEach(obstacle -> refuse(block, obstacle, refusals)));
         }
         refusals.throwIfAny();
     }
 
-    private void check(SequenceState sequence, SequenceBlock block, String holders, Refusals refusals) {
-        String jump = "at cutover the values of " + block.name() + " jump to " + block.start() + ", which ";
-        String lower = ", or run ALTER SEQUENCE " + block.name()
-                + " MAXVALUE with the highest number that fits, on each old shard; the stores then share the room below it";
+    private static void refuse(SequenceBlock block, Obstacle obstacle, Refusals refusals) {
+        refusals.add(
+                "unsupported_sequence",
+                "at cutover the values of " + block.name() + " jump to " + block.start() + ", which " + obstacle.what(),
+                obstacle.remedy() + ", or run ALTER SEQUENCE " + block.name()
+                        + " MAXVALUE with the highest number that fits, on each old shard; the stores then share the room below it");
+    }
+
+    public List<Obstacle> obstacles(List<Holder> columns, long present, List<Long> values) {
+        String holders = Json.text(columns);
         // One that fails for the present value too is about something else.
-        List<Check> rejecting =
-                session
-                        .records(Holder.template().render("plan/survey#checks_of_holders"), Check.class, holders)
-                        .stream()
-                        .filter(check -> !comesToReject(check, sequence.next(), sequence.next())
-                                && block.firstValues().stream()
-                                        .anyMatch(value -> comesToReject(check, sequence.next(), value)))
-                        .toList();
-        Stream.concat(
-                        block.firstValues().stream()
-                                .map(value -> Holder.template()
-                                        .with("value", value)
-                                        .render("plan/survey#without_a_partition"))
-                                .flatMap(query -> session.texts(query, holders).stream()),
-                        rejecting.stream().filter(Check::partitions).map(Check::label))
-                .distinct()
-                .forEach(table -> refusals.add(
-                        "unsupported_sequence",
-                        jump + "the partitions of " + table + " have no room for",
-                        "add a partition for such values" + lower));
-        rejecting.stream()
-                .filter(check -> !check.partitions())
-                .forEach(check ->
-                        refusals.add("unsupported_sequence", jump + check.label() + " rejects", "widen it" + lower));
+        List<Check> rejecting = session.records(Holder.template().render("plan/survey#checks_of_holders"), Check.class, holders).stream()
+                .filter(check -> !comesToReject(check, present, present)
+                        && values.stream().anyMatch(value -> comesToReject(check, present, value)))
+                .toList();
+        Stream<String> withNoRoom = Stream.concat(
+                values.stream()
+                        .map(value -> Holder.template().with("value", value).render("plan/survey#without_a_partition"))
+                        .flatMap(query -> session.texts(query, holders).stream()),
+                rejecting.stream().filter(Check::partitions).map(Check::label));
+        return Stream.concat(
+                        withNoRoom.distinct().map(table ->
+                                new Obstacle("the partitions of " + table + " have no room for", "add a partition for such values")),
+                        rejecting.stream()
+                                .filter(check -> !check.partitions())
+                                .map(check -> new Obstacle(check.label() + " rejects", "widen it")))
+                .toList();
     }
 
     /** Its other columns are those of some rows of each partition, and of one that is all null. An error counts as a rejection. */
