@@ -12,6 +12,9 @@ The first fix drained it, but gave up after 2 s, though the release went on to w
 The orders of a release name the layout, until every shard has reported or the operator adds `--detach`. A shard keeps its feed until the layout has it all, and first makes up for an outbox that overflowed.
 Only an index that has been deleted is not waited for.
 
+A later tester released an index just after a rewrite of its table, and every document stayed as it was (`ops-release-leaves-index-behind`). The release had ended the watch that owed the comparison.
+A shard now makes that comparison itself before it gives up its feed (`SearchLifecycleIT.andWhatHasChangedWithNoWrite`).
+
 Refusing the release of a suspended layout was weighed. It would have missed the seconds before the suspension.
 
 ## Cost

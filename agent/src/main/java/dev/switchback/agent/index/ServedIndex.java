@@ -7,6 +7,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -197,6 +198,7 @@ final class ServedIndex {
                     .isPresent()) {
                 new IndexCatchUp(this, staying, List.of(shard)).allWrites();
             }
+            followChangesWithNoWrite(shard, staying);
             new IndexCourier(this, shard, staying, threads).drainOnce();
         } catch (StoreException failed) {
             if (!hasBeenDeleted(staying)) {
@@ -208,6 +210,20 @@ final class ServedIndex {
                         failed);
             }
         }
+    }
+
+    /** The layout's watch has ended with the release, perhaps before it had done so. */
+    private void followChangesWithNoWrite(int shard, IndexLayout layout) throws InterruptedException {
+        Source.State state = feed(shard).source(layout.id()).look(layout.plan()).orElse(null);
+        if (state == null || state.change() == Source.Change.NONE) {
+            return;
+        }
+        if (state.obstacle() != null) {
+            throw StoreException.notReady(state.why() + ", and " + state.obstacle());
+        }
+        SearchStore.Mark mark = store.mark(layout);
+        new IndexCatchUp(this, layout, List.of(shard)).everything();
+        state.keeper().keep(mark);
     }
 
     private boolean hasBeenDeleted(IndexLayout layout) {

@@ -233,6 +233,20 @@ class SearchLifecycleIT extends SearchScenario {
     }
 
     @Test
+    void andWhatHasChangedWithNoWrite() {
+        buildIndex();
+        String kept = concreteIndex(first);
+        cluster.kill("agent-0", "agent-1");
+        cluster.shards().execute("ALTER TABLE employees ALTER name TYPE text USING 'Rewritten'");
+        operator.run("release", "--index", INDEX, "--no-wait");
+        cluster.restartWhatIsDown();
+        await("the index is released", () -> cluster.status().indexes().isEmpty());
+
+        assertThat(openSearch.call("GET", "/" + kept + "/_count?q=name:Rewritten", "").get("count").asInt())
+                .isEqualTo(EMPLOYEES.count());
+    }
+
+    @Test
     void aRollbackOfEverythingAndAReleaseLeaveTheShardsAsTheyWereFound() {
         buildIndex();
         startLoad();
