@@ -252,8 +252,14 @@ final class Network {
                 run.reached.add("call arrives after its caller gave up");
                 deliver(agent, machine, target, method, arguments);
             }
-        } catch (StoreException | ProblemException refused) {
+        } catch (StoreException refused) {
             // Nobody is left to hear it.
+        } catch (ProblemException refused) {
+            // A server that has been emptied since refuses a question in this way.
+            if (refused.problem().blockers().stream()
+                    .noneMatch(blocker -> blocker.code().equals("not_adopted"))) {
+                throw refused;
+            }
         }
     }
 

@@ -15,8 +15,8 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.api.Verification;
@@ -69,7 +69,9 @@ class IndexCourierTest {
         outbox.add(entry("a", OPEN_DOOR));
         Suspensions none = fake(Suspensions.class, Map.of("standing", _ -> Optional.empty()));
         Source source = fake(Source.class, Map.of("look", _ -> Optional.empty()));
-        Feed feed = fake(Feed.class, Map.of("take", this::take, "clear", this::clear, "suspensions", _ -> none, "source", _ -> source));
+        Feed feed = fake(
+                Feed.class,
+                Map.of("take", this::take, "clear", this::clear, "suspensions", _ -> none, "source", _ -> source));
         IndexOrders release = new IndexOrders(
                 "staff",
                 "people",

@@ -242,7 +242,10 @@ class SearchLifecycleIT extends SearchScenario {
         cluster.restartWhatIsDown();
         await("the index is released", () -> cluster.status().indexes().isEmpty());
 
-        assertThat(openSearch.call("GET", "/" + kept + "/_count?q=name:Rewritten", "").get("count").asInt())
+        assertThat(openSearch
+                        .call("GET", "/" + kept + "/_count?q=name:Rewritten", "")
+                        .get("count")
+                        .asInt())
                 .isEqualTo(EMPLOYEES.count());
     }
 

@@ -84,12 +84,29 @@ class LateRulesTest {
         cutOver(1);
         try (HeldSession writer = rig.begin("INSERT INTO people VALUES (9, NULL, -1)")) {
             rig.beginContract();
-            assertThat(writer.run(COMMIT_ONCE_AWAITED.replace("; COMMIT", "")).commit())
-                    .isInstanceOf(Verdict.No.class);
+            writer.run(COMMIT_ONCE_AWAITED.replace("; COMMIT", "; SAVEPOINT awaited"));
+            assertThatThrownBy(() -> writer.run("INSERT INTO people VALUES (10, -1, 1)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "23503");
+            assertThat(writer.run("ROLLBACK TO awaited").commit()).isInstanceOf(Verdict.No.class);
         }
         rig.awaitFacts(facts -> facts.move().alone());
 
         assertThat(next.texts("SELECT id FROM people WHERE id = 9")).isEmpty();
+    }
+
+    @Test
+    void aTriggerUnderAKeysActionSeesTheDepthThatItDidInTheOldStore() throws SQLException {
+        rig = new MoveRig("""
+                CREATE TABLE nodes (id integer PRIMARY KEY, parent integer REFERENCES nodes ON DELETE SET NULL, depth integer);
+                INSERT INTO nodes VALUES (1, NULL), (2, 1), (3, NULL), (4, 3);
+                CREATE FUNCTION deep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.depth := pg_trigger_depth(); RETURN NEW; END';
+                CREATE TRIGGER deep BEFORE UPDATE ON nodes FOR EACH ROW EXECUTE FUNCTION deep()""", Json.MAPPER.readTree("{\"nodes\": [\"id\"]}"));
+        Rig.served(rig.start().fill().wrapped("DELETE FROM nodes WHERE id = 1"));
+        Rig.served(rig.cutOver().wrapped("DELETE FROM nodes WHERE id = 3"));
+
+        for (Database store : List.of(rig.old, rig.next.getFirst())) {
+            assertThat(store.texts("SELECT depth FROM nodes")).containsExactly("2", "2");
+        }
     }
 
     @Test

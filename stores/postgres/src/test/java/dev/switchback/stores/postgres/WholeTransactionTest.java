@@ -91,7 +91,13 @@ class WholeTransactionTest {
     void aGroupLandsWithWhatItsTriggersWroteOrNotAtAll() throws SQLException {
         cutOver(ROLL_UP).stopAgent();
 
-        assertRefused(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5, \"branch\": 99}"));
+        List<String> before = rig.old.rowsOf(TABLES);
+        List<Operation> batch = List.of(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5, \"branch\": 99}"));
+        assertThatThrownBy(() -> rig.holding().writeAtomically(batch, Duration.ofSeconds(20)))
+                .hasMessageContaining("branch");
+        assertRefused(batch.getLast());
+        assertBothStoresHold(before);
+
         write(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5}"));
 
         assertThat(rig.old.texts("SELECT balance FROM accounts WHERE id = 1")).containsExactly("10");

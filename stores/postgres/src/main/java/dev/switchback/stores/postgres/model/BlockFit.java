@@ -34,7 +34,10 @@ public record BlockFit(Session session) {
     /** What rejects a value, in the words of a refusal. */
     public record Obstacle(String what, String remedy) {}
 
-    public void require(List<SequenceState> sequences, List<SequenceBlock> blocks, Function<SequenceState, List<Holder>> holdersOf) {
+    public void require(
+            List<SequenceState> sequences,
+            List<SequenceBlock> blocks,
+            Function<SequenceState, List<Holder>> holdersOf) {
         Refusals refusals = new Refusals();
         for (SequenceState sequence : sequences) {
             blocks.stream()
@@ -56,18 +59,24 @@ public record BlockFit(Session session) {
     public List<Obstacle> obstacles(List<Holder> columns, long present, List<Long> values) {
         String holders = Json.text(columns);
         // One that fails for the present value too is about something else.
-        List<Check> rejecting = session.records(Holder.template().render("plan/survey#checks_of_holders"), Check.class, holders).stream()
-                .filter(check -> !comesToReject(check, present, present)
-                        && values.stream().anyMatch(value -> comesToReject(check, present, value)))
-                .toList();
+        List<Check> rejecting =
+                session
+                        .records(Holder.template().render("plan/survey#checks_of_holders"), Check.class, holders)
+                        .stream()
+                        .filter(check -> !comesToReject(check, present, present)
+                                && values.stream().anyMatch(value -> comesToReject(check, present, value)))
+                        .toList();
         Stream<String> withNoRoom = Stream.concat(
                 values.stream()
                         .map(value -> Holder.template().with("value", value).render("plan/survey#without_a_partition"))
                         .flatMap(query -> session.texts(query, holders).stream()),
                 rejecting.stream().filter(Check::partitions).map(Check::label));
         return Stream.concat(
-                        withNoRoom.distinct().map(table ->
-                                new Obstacle("the partitions of " + table + " have no room for", "add a partition for such values")),
+                        withNoRoom
+                                .distinct()
+                                .map(table -> new Obstacle(
+                                        "the partitions of " + table + " have no room for",
+                                        "add a partition for such values")),
                         rejecting.stream()
                                 .filter(check -> !check.partitions())
                                 .map(check -> new Obstacle(check.label() + " rejects", "widen it")))

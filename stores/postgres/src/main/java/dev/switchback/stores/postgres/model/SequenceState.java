@@ -142,7 +142,11 @@ public record SequenceState(
         }
 
         public static List<Holder> fedBy(Session session, String sequence) {
-            return withFed(Draw.all(session).stream().filter(draw -> draw.isPlainlyOf(sequence)).toList(), List.of());
+            return withFed(
+                    Draw.all(session).stream()
+                            .filter(draw -> draw.isPlainlyOf(sequence))
+                            .toList(),
+                    List.of());
         }
 
         public static List<Holder> in(Mapping old, List<Draw> feeds) {

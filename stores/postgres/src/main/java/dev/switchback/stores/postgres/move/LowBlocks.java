@@ -61,7 +61,9 @@ record LowBlocks(Names names, Server old, Server next) {
     private boolean fitsTheRules(MoveSchema.Sequence sequence, long present, long raised) {
         try (Session session = old.background()) {
             session.begin("").execute("SET LOCAL search_path = ''");
-            return new BlockFit(session).obstacles(SequenceState.Holder.fedBy(session, sequence.name()), present, List.of(raised)).isEmpty();
+            return new BlockFit(session)
+                    .obstacles(SequenceState.Holder.fedBy(session, sequence.name()), present, List.of(raised))
+                    .isEmpty();
         }
     }
 }

@@ -120,7 +120,11 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         session.begin(""), release.number(), origin, origin.cargo(), new Remarks())));
         // After cutover the old store is given each new value too.
         inspector.onShard(store, 0, (session, shard) -> {
-            new BlockFit(session.begin("")).require(origin.sequences(), blocks, sequence -> SequenceState.Holder.in(origin.mapping(), sequence.feeds()));
+            new BlockFit(session.begin(""))
+                    .require(
+                            origin.sequences(),
+                            blocks,
+                            sequence -> SequenceState.Holder.in(origin.mapping(), sequence.feeds()));
             return shard;
         });
         return new Groundwork(

@@ -150,11 +150,15 @@ record NewShardRehearsal(
                 + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
         run("SAVEPOINT contract; CREATE SCHEMA IF NOT EXISTS "
                 + Names.of(plan.dataset()).state() + ";" + Sql.script(atContract));
-        new BlockFit(session).require(origin.sequences(), blocks, sequence -> Holder.withFed(
-                        draws.stream()
-                                .filter(draw -> draw.isPlainlyOf(sequence.name()))
-                                .toList(),
-                        Holder.amongKeys(sequence.feeds(), origin.mapping(), recordKeys)));
+        new BlockFit(session)
+                .require(
+                        origin.sequences(),
+                        blocks,
+                        sequence -> Holder.withFed(
+                                draws.stream()
+                                        .filter(draw -> draw.isPlainlyOf(sequence.name()))
+                                        .toList(),
+                                Holder.amongKeys(sequence.feeds(), origin.mapping(), recordKeys)));
         run("ROLLBACK TO contract");
         Blueprint blueprint = next.holdsAGroup() ? null : land(samples, next, planned, Names.of(scratch));
         return new Outcome(
