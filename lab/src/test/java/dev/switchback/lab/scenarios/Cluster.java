@@ -206,12 +206,16 @@ final class Cluster implements AutoCloseable {
         Fleet.up(folder());
     }
 
+    /** The folder of the servers' programs. */
+    String programs() {
+        try (SqlSession superuser = new SqlSession(asSuperuser("main"), 0)) {
+            return superuser.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
+        }
+    }
+
     /** Each shard's {@code pg_dump --schema-only}, less the random key that newer releases put in it. */
     List<String> schemas() {
-        String programs;
-        try (SqlSession superuser = new SqlSession(asSuperuser("main"), 0)) {
-            programs = superuser.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
-        }
+        String programs = programs();
         return fleet.stores().keySet().stream()
                 .sorted()
                 .flatMap(store -> shards(store).urls().stream())
