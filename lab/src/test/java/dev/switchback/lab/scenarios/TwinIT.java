@@ -86,16 +86,21 @@ class TwinIT extends PortScenario {
         if (isKept && kind == Kind.SWAP) {
             plain.execute(alter);
         }
-        assertThat(schemaOf(store(serving()))).as(() -> twins.told("the schema")).isEqualTo(schemaOf(plain));
+        assertThat(schemaOf(store(serving())))
+                .as(() -> twins.told("the schema"))
+                .isEqualTo(schemaOf(plain));
         dropPlainDatabase();
     }
 
     private String dataset() {
-        return "{dataset: %s, store: main, %s}".formatted(DATASET, switch (kind) {
-            case GROUP -> "group: all";
-            case DATASET -> "tables: {owner: {record_key: [id]}, item: {record_key: [owner_id]}}";
-            case SWAP -> "tables: {" + replaced + ": {record_key: [id]}}";
-        });
+        return "{dataset: %s, store: main, %s}"
+                .formatted(
+                        DATASET,
+                        switch (kind) {
+                            case GROUP -> "group: all";
+                            case DATASET -> "tables: {owner: {record_key: [id]}, item: {record_key: [owner_id]}}";
+                            case SWAP -> "tables: {" + replaced + ": {record_key: [id]}}";
+                        });
     }
 
     private String plan(String alter) {
@@ -109,7 +114,8 @@ class TwinIT extends PortScenario {
 
     private void connect(DirectShards plain, String schema) throws SQLException {
         String options = dice.choose("?«preferQueryMode=simple¦prepareThreshold=0¦prepareThreshold=1»");
-        twins = new Twins(closedAtTheEnd(port().connect(0, options)), closedAtTheEnd(plain.connect(0, options)), schema);
+        twins = new Twins(
+                closedAtTheEnd(port().connect(0, options)), closedAtTheEnd(plain.connect(0, options)), schema);
         twins.note(options);
         plainRows = closedAtTheEnd(plain.connect(0));
         for (Side side : Side.values()) {
@@ -164,7 +170,11 @@ class TwinIT extends PortScenario {
         expectSameRows("the layout that serves", serving(), all, all);
         if (hasTwoLayouts && kind == Kind.SWAP) {
             List<String> table = List.of(replaced);
-            expectSameRows("the table that waits", Side.OLD, rowsOf("switchbacknew_" + DATASET, table), rowsOf("public", table));
+            expectSameRows(
+                    "the table that waits",
+                    Side.OLD,
+                    rowsOf("switchbacknew_" + DATASET, table),
+                    rowsOf("public", table));
         } else if (hasTwoLayouts) {
             expectSameRows("the other store", serving().opposite(), all, all);
         }
@@ -181,8 +191,13 @@ class TwinIT extends PortScenario {
     }
 
     private List<String> schemaOf(DirectShards database) {
-        String dump = Cluster.output(List.of(cluster.programs() + "/pg_dump", "--schema-only", database.urls().getFirst()));
-        return dump.lines().filter(line -> !line.isBlank() && !line.matches("(--|\\\\(un)?restrict ).*")).toList();
+        String dump = Cluster.output(List.of(
+                cluster.programs() + "/pg_dump",
+                "--schema-only",
+                database.urls().getFirst()));
+        return dump.lines()
+                .filter(line -> !line.isBlank() && !line.matches("(--|\\\\(un)?restrict ).*"))
+                .toList();
     }
 
     private DirectShards createPlainDatabase() {
@@ -191,7 +206,8 @@ class TwinIT extends PortScenario {
             cluster.asSuperuser(side.store).execute("CREATE ROLE " + Schemas.CLERK + " ROLE " + owner);
         }
         cluster.asSuperuser(Side.OLD.store).execute("CREATE DATABASE plain OWNER " + owner);
-        DirectShards plain = new DirectShards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("/[^/]*$", "/plain")));
+        DirectShards plain =
+                new DirectShards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("/[^/]*$", "/plain")));
         // As in a cluster that has been emptied.
         plain.execute("DROP SCHEMA public; CREATE SCHEMA public");
         Stream.of(plain, store(Side.OLD), store(Side.NEW))

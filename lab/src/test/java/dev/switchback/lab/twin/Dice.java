@@ -34,7 +34,8 @@ public final class Dice {
     /** Replaces each {@code «a¦b»} with one of its options. They may be nested. */
     public String choose(String text) {
         String chosen = CHOICE.matcher(text)
-                .replaceAll(choice -> Matcher.quoteReplacement(oneOf(List.of(choice.group(1).split("¦", -1)))));
+                .replaceAll(choice ->
+                        Matcher.quoteReplacement(oneOf(List.of(choice.group(1).split("¦", -1)))));
         return chosen.equals(text) ? text : choose(chosen);
     }
 }

@@ -9,7 +9,8 @@ public final class Schemas {
 
     private static final String TIMING = "«¦¦DEFERRABLE¦DEFERRABLE INITIALLY DEFERRED»";
     private static final String ACTIONS =
-            " ON DELETE «CASCADE¦CASCADE¦RESTRICT¦NO ACTION%1$s» ON UPDATE «CASCADE¦CASCADE¦RESTRICT¦NO ACTION%1$s» " + TIMING;
+            " ON DELETE «CASCADE¦CASCADE¦RESTRICT¦NO ACTION%1$s» ON UPDATE «CASCADE¦CASCADE¦RESTRICT¦NO ACTION%1$s» "
+                    + TIMING;
 
     private static final String RECORDS = """
             CREATE TYPE stage AS ENUM ('open', 'held', 'done');
@@ -56,7 +57,8 @@ public final class Schemas {
     private static final List<String> RULES_OF_OTHERS = List.of(
             "ALTER TABLE claim ADD FOREIGN KEY (owner_id, n) REFERENCES item" + ACTIONS.formatted("¦SET NULL"),
             "ALTER TABLE claim ADD FOREIGN KEY (witness) REFERENCES owner" + ACTIONS.formatted("¦SET NULL"),
-            "ALTER TABLE remark ADD FOREIGN KEY (owner_id) REFERENCES owner" + ACTIONS.formatted("¦SET NULL¦SET DEFAULT"),
+            "ALTER TABLE remark ADD FOREIGN KEY (owner_id) REFERENCES owner"
+                    + ACTIONS.formatted("¦SET NULL¦SET DEFAULT"),
             "«ALTER TABLE ticket ADD FOREIGN KEY (owner_id) REFERENCES owner ON DELETE SET NULL ON UPDATE CASCADE¦»",
             "CREATE TRIGGER of_row AFTER UPDATE OR DELETE ON «owner¦item¦claim¦remark» FOR EACH ROW EXECUTE FUNCTION audited()",
             "CREATE TRIGGER of_statement «BEFORE¦AFTER» INSERT ON «owner¦item¦remark¦ticket» EXECUTE FUNCTION audited()",
@@ -73,12 +75,17 @@ public final class Schemas {
     }
 
     public static String whole(Dice dice) {
-        return draw(dice, RECORDS + OTHERS, Stream.concat(RULES_OF_RECORDS.stream(), RULES_OF_OTHERS.stream()).toList());
+        return draw(
+                dice,
+                RECORDS + OTHERS,
+                Stream.concat(RULES_OF_RECORDS.stream(), RULES_OF_OTHERS.stream())
+                        .toList());
     }
 
     /** Keys that meet act in the order in which they were made. */
     private static String draw(Dice dice, String tables, List<String> rules) {
         return dice.choose(tables + String.join(";\n", dice.shuffled(rules)))
-                + ";\nGRANT ALL ON ALL TABLES IN SCHEMA public TO %1$s; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO %1$s".formatted(CLERK);
+                + ";\nGRANT ALL ON ALL TABLES IN SCHEMA public TO %1$s; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO %1$s"
+                        .formatted(CLERK);
     }
 }

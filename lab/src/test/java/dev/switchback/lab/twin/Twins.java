@@ -47,7 +47,9 @@ public final class Twins {
                 continue;
             }
             Reply wanted = reply(plain, statement);
-            assertThat(got.compared()).as(() -> told("the reply, for " + wanted.message())).isEqualTo(wanted.compared());
+            assertThat(got.compared())
+                    .as(() -> told("the reply, for " + wanted.message()))
+                    .isEqualTo(wanted.compared());
             successes += got.message().isEmpty() ? 1 : 0;
         }
     }
@@ -58,7 +60,9 @@ public final class Twins {
     public void expectSameRows(String layout, Rows held, Rows ofPlain) {
         Reply wanted = reply(ofPlain.session(), ofPlain.query());
         assertThat(wanted.message()).isEmpty();
-        assertThat(reply(held.session(), held.query())).as(() -> told("the rows of " + layout)).isEqualTo(wanted);
+        assertThat(reply(held.session(), held.query()))
+                .as(() -> told("the rows of " + layout))
+                .isEqualTo(wanted);
     }
 
     /** Sessions in which everything fails would agree too. */
@@ -68,7 +72,8 @@ public final class Twins {
 
     public String told(String subject) {
         List<String> last = story.subList(Math.max(0, story.size() - LINES_SHOWN), story.size());
-        List<String> steps = story.stream().filter(line -> line.startsWith("--")).toList();
+        List<String> steps =
+                story.stream().filter(line -> line.startsWith("--")).toList();
         return String.join("\n", schema, "steps: " + steps, "...", String.join("\n", last), subject);
     }
 

@@ -138,6 +138,20 @@ class SharedCommitTest {
         }
     }
 
+    @Test
+    void norDoesOneExcuseAnotherFromAKeyThatStaysInTheOldStore() throws SQLException {
+        String seats = "CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1), (2);"
+                + " ALTER TABLE guests ADD FOREIGN KEY (seat) REFERENCES seats INITIALLY DEFERRED";
+        try (MoveRig rig = new MoveRig(GUESTS + seats, Json.MAPPER.readTree("{\"guests\": [\"id\"]}"))) {
+            rig.start().fill().cutOver();
+            Operation invalid = rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"seat\": 9}");
+            Operation valid = rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"seat\": 2}");
+
+            assertThatThrownBy(() -> Rig.asAnAgentWrites(rig.holding(), Rig.PATIENT.patience(), invalid, valid))
+                    .hasMessageContaining("guests_seat_fkey");
+        }
+    }
+
     private static void assertShareATransaction(Rig rig) throws SQLException {
         rig.group(seat(rig, "1", 3), seat(rig, "2", 4)).forEach(Rig::served);
         assertThat(rig.database.texts("SELECT DISTINCT xmin::text FROM guests")).hasSize(1);

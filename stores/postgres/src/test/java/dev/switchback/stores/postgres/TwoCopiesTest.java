@@ -5,6 +5,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import dev.switchback.protocol.Json;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,34 @@ class TwoCopiesTest {
             assertSoftly(softly -> WITH_ONE_COPY.forEach(change -> softly.assertThatCode(() -> commit(rig, change))
                     .as(change)
                     .hasMessageContaining("a rollback would lose that")));
+        }
+    }
+
+    @Test
+    void soIsOneThatChangesWhatNoDefinitionShows() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SALES + """
+                ; CREATE TABLE rate (year int); CREATE TABLE rate_next (year int); CREATE TYPE pair AS (x int);
+                CREATE VIEW sold AS TABLE sales; CREATE MATERIALIZED VIEW ids AS SELECT id, 'a' AS note FROM sales""")) {
+            rig.start().fill().cutOver();
+            commit(rig, "CREATE OR REPLACE VIEW sold AS TABLE sales; GRANT SELECT ON sales TO clerk");
+            commit(rig, "REFRESH MATERIALIZED VIEW ids");
+            commit(rig, "SET TRANSACTION READ ONLY; SELECT pg_current_xact_id()");
+            commit(rig, """
+                    CREATE FUNCTION pg_temp.put() RETURNS void LANGUAGE sql AS 'INSERT INTO rate VALUES (1)';
+                    CREATE TEMP TABLE staged AS SELECT pg_temp.put()::text; DROP TABLE staged; DROP FUNCTION pg_temp.put()""");
+
+            assertSoftly(softly -> List.of(
+                            "ALTER TABLE rate RENAME TO spare; ALTER TABLE rate_next RENAME TO rate; ALTER TABLE spare RENAME TO rate_next",
+                            "CREATE TRIGGER kept INSTEAD OF DELETE ON sold FOR EACH ROW EXECUTE FUNCTION stamp()",
+                            "CREATE RULE kept AS ON DELETE TO sold DO INSTEAD NOTHING",
+                            "CREATE UNIQUE INDEX ON ids (id)",
+                            "ALTER VIEW sold ALTER amount SET DEFAULT 7",
+                            "ALTER VIEW sold RENAME amount TO total",
+                            "GRANT SELECT (amount) ON sold TO clerk",
+                            "ALTER TYPE pair ADD ATTRIBUTE y int")
+                    .forEach(change -> softly.assertThatCode(() -> commit(rig, change))
+                            .as(change)
+                            .hasMessageContaining("a rollback would lose that")));
         }
     }
 

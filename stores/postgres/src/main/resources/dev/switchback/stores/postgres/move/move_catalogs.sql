@@ -70,6 +70,25 @@ BEGIN
     LIMIT 1);
 END $switchback$;
 
+-- Whatever the facts say: they may lack a kind of part, and two tables that are alike can swap names. A new name
+-- writes the row type. Only a table's own rules and triggers, and a view's query, may be made again as they were.
+CREATE FUNCTION ${code}.altered_relation() RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (
+    SELECT c.oid::regclass::text FROM pg_class c
+    WHERE c.oid = ANY (ARRAY(
+        SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND ${code}.is_own_row(xmin)
+        UNION SELECT typrelid FROM pg_type WHERE oid >= 16384 AND ${code}.is_own_row(xmin)
+        UNION (SELECT tgrelid FROM pg_trigger WHERE ${code}.is_own_row(xmin)
+               UNION SELECT conrelid FROM pg_constraint WHERE ${code}.is_own_row(xmin)
+               UNION SELECT polrelid FROM pg_policy WHERE ${code}.is_own_row(xmin)
+               UNION SELECT ev_class FROM pg_rewrite WHERE rulename <> '_RETURN' AND ${code}.is_own_row(xmin)
+               EXCEPT SELECT unnest(${tables})::oid)))
+      AND c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^(pg_|"?switchback[a-z]*_)'
+      AND (${movesWhole} OR coalesce(pg_partition_root(c.oid), c.oid) = ANY (${tables}))
+    LIMIT 1);
+END $switchback$;
+
 CREATE FUNCTION ${code}.changed_definition() RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN (
@@ -86,7 +105,8 @@ DECLARE
   _changed text := ${code}.written_catalog();
 BEGIN
   IF _changed IS NULL AND EXISTS (SELECT FROM ${code}.touched(${code}.catalogs(true))) THEN
-    IF NOT ${code}.facts_are_known() THEN
+    _changed := ${code}.altered_relation();
+    IF _changed IS NULL AND NOT ${code}.facts_are_known() THEN
       _changed := coalesce(${code}.changed_definition(), ${code}.bypassed_table());
     END IF;
   END IF;

@@ -65,7 +65,7 @@ BEGIN
     END IF;
   END IF;
   IF _is_shared THEN
-    _ignored := ${code}.require_shareable();
+    _ignored := ${code}.require_shareable(_lands => true);
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
   _refusal := ${code}.store_whole(_link, _items,
@@ -74,7 +74,7 @@ BEGIN
     RETURN _refusal;
   END IF;
   IF _is_shared THEN
-    _ignored := ${code}.require_shareable();
+    _ignored := ${code}.require_shareable(_lands => true);
   END IF;
   _ignored := ${code}.keep_added(_parcel, _items);
   IF ${hasSequences} THEN

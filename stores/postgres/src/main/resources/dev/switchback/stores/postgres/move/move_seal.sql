@@ -127,7 +127,7 @@ BEGIN
 END $switchback$;
 
 -- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
--- longer in the catalog. A temporary table is lost with the session anyway.
+-- longer in the catalog, and where all of a database moves it can only have been temporary. That is lost with the session anyway.
 CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN EXISTS (
@@ -138,7 +138,7 @@ BEGIN
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
       AND (${isGroup} AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
-      AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
+      AND (c.oid IS NULL AND NOT ${movesWhole} OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
@@ -216,7 +216,7 @@ BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::${code}.key];
     _links := ARRAY[current_setting(${writtenLink})::integer];
-  ELSIF _own IS NOT NULL THEN
+  ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN ${code}.has_written() ELSE _own IS NOT NULL END) THEN
     WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*)
     SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
            array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0),

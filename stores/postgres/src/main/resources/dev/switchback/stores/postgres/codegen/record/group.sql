@@ -47,7 +47,7 @@ END $switchback$;
 
 -- name: reading
 -- Only the record API shares a commit between clients, and a group has none.
-CREATE FUNCTION ${code}.require_shareable() RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.require_shareable(_lands boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = 'switchback: a group takes no shared commit';
 END $switchback$;

@@ -61,11 +61,22 @@ BEGIN
   RETURN ${code}.runs_users_code();
 END $switchback$;
 
+-- A move's new store checks deferred rules after each client's write, but it lacks these.
+CREATE FUNCTION ${code}.has_deferred_key_that_stays() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _tables oid[] := ARRAY(SELECT id::oid FROM (VALUES ${tablesAndKeys}) own(id, key));
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_trigger WHERE tgrelid = ANY (_tables || ARRAY(SELECT relid::oid FROM unnest(_tables) id, pg_partition_tree(id)))
+      AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
+END $switchback$;
+
 -- Called before the writes, so that nothing of the user's runs in vain, and after them, when their locks keep new triggers out.
 -- An agent of any release answers this SQLSTATE by sending each write alone.
-CREATE FUNCTION ${code}.require_shareable() RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.require_shareable(_lands boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  IF (CASE WHEN ${isPlain} THEN ${code}.runs_users_code_when_planned() ELSE ${code}.runs_users_code() END) THEN
+  IF (CASE WHEN ${isPlain} THEN ${code}.runs_users_code_when_planned() ELSE ${code}.runs_users_code() END)
+     OR _lands AND ${code}.has_deferred_key_that_stays() THEN
     RAISE lock_not_available USING MESSAGE = ${unshareable};
   END IF;
 END $switchback$;
