@@ -52,9 +52,9 @@ public final class Transactions {
             """;
 
     private static final String MIGRATION =
-            "«ALTER TABLE «owner¦item» ADD added_%1$d «text¦int DEFAULT 7¦boolean NOT NULL DEFAULT false»"
-                    + "¦CREATE INDEX added_%1$d ON «owner (tenant)¦item (stage)»"
-                    + "¦ALTER TABLE owner ADD CONSTRAINT added_%1$d CHECK (tenant < 5)»";
+            "«ALTER TABLE «owner¦item» ADD added_#number «text¦int DEFAULT 7¦boolean NOT NULL DEFAULT false»"
+                    + "¦CREATE INDEX added_#number ON «owner (tenant)¦item (stage)»"
+                    + "¦ALTER TABLE owner ADD CONSTRAINT added_#number CHECK (tenant < 5)»";
 
     private final Dice dice;
     private final List<String> lines;
@@ -93,7 +93,7 @@ public final class Transactions {
 
     /** A change of the schema that {@code amend} carries. */
     public List<String> migration() {
-        return List.of(dice.choose(MIGRATION.formatted(++migrations)));
+        return List.of(dice.choose(MIGRATION.replace("#number", "" + ++migrations)));
     }
 
     private List<String> statements() {
