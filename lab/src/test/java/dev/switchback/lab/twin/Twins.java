@@ -35,6 +35,8 @@ public final class Twins {
     }
 
     /**
+     * Sends a transaction, or a part of one, to both.
+     *
      * @param opening the transaction's first statement
      * @param mayRefuse is asked of that and of a statement that the port has refused
      */
