@@ -101,9 +101,9 @@ class DetachesTest {
         assertThat(move.status().busy()).isFalse();
 
         move.leave.forEach(move::restart);
-        assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+        assertThat(move.run(START).rules.orders().migration().repair()).isEqualTo(MigrationOrders.RepairSource.OLD);
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
         assertThat(move.rules.orders().migration().layout()).isEqualTo(first.layout());
-        assertThat(move.rules.orders().migration().repair()).isEqualTo(MigrationOrders.RepairSource.OLD);
         assertThat(move.rules.actions())
                 .containsSubsequence("start", "detached", "start", "catch_up", "attach", "verified");
     }

@@ -229,10 +229,17 @@ class MoveSuspensionsTest {
     @Test
     void aRepairIsNotRepeatedByTheVerificationAfterASuspension() {
         MoveScenario move = MoveScenario.verified()
-                .run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW))
-                .settle();
+                .run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW));
 
         assertThat(outage(move).rules.orders().migration().repair()).isNull();
+    }
+
+    @Test
+    void norByAStoreThatIsRestoredOnceItHasEnded() {
+        MoveScenario move = MoveScenario.verified().run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW));
+        assertThat(move.rules.orders().migration().repair()).isEqualTo(MigrationOrders.RepairSource.NEW);
+
+        assertThat(move.settle().rules.orders().migration().repair()).isNull();
     }
 
     private static MoveScenario outage(MoveScenario move) {

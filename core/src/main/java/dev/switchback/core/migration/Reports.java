@@ -46,6 +46,7 @@ public final class Reports {
             if (!draft.state().dataset(before.name()).logIsBehind()) {
                 Contracts.resumeForRestored(draft, draft.state().dataset(before.name()));
                 acceptDeclines(draft, draft.state().dataset(before.name()));
+                endRepair(draft, draft.state().dataset(before.name()));
                 MoveSuspensions.advance(draft, before.name());
                 readmit(draft, draft.state().dataset(before.name()));
                 Contracts.repeatDeclined(draft, draft.state().dataset(before.name()));
@@ -110,6 +111,17 @@ public final class Reports {
                     migration.name(),
                     dataset.epoch(),
                     "by " + ShardBlockers.names(decliners));
+        }
+    }
+
+    /** A store that is restored runs the last round again, and nobody has said which side is right about what it finds then. */
+    private static void endRepair(Draft draft, Dataset dataset) {
+        Migration migration = dataset.migration();
+        if (migration != null
+                && migration.orders().repair() != null
+                && dataset.shards().stream()
+                        .allMatch(shard -> shard.mirror(migration.layoutId()).verifiedRound() >= migration.verifyRound())) {
+            draft.emit(new Event.MigrationSet(migration.withRound(migration.verifyRound())));
         }
     }
 
