@@ -14,3 +14,14 @@ They lift it only on an agent's word that [nothing was written since](../witness
 
 ## Test
 `DetachesTest.butItWaitsForTheOperatorUnlessAnAgentSawThatNothingWasWrittenSince`, and `ReattachTest.theOldStoreTellsOfEachKindOfWriteThatItTakesAlone`.
+
+## Writes that no trigger sees
+An independent tester (a model) then filled a table that was made after the detach (`ops-detach-witness-misses-new-table`), and the earlier disk served unasked. Only our triggers had told of writes.
+In a group, any commit of the port that wrote something now counts, and in any move so does a look that finds the schema changed. `ReattachTest.andOfAGroupsNewTableAndOfAnyCommitThroughThePort` failed without that.
+It costs a group's writing commit one more query.
+
+## Why the last 25 ms, and the catch-up after `start`, stay open
+Both were weighed on paper. Neither change would give a lost write back whole, since a detach has one copy.
+
+- The first write could wait until an agent has seen its mark. But any link's agent may vouch, so all would have to, and a write would then wait for agents that it does not otherwise need.
+- `start` could post writes before the catch-up. A restore would then get them back without the earlier ones that they were made from. And an agent of 0.5 that took over would skip the catch-up, since it takes posting for its end.

@@ -120,6 +120,10 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             return look(session, orders, oldFingerprint);
         }
         CodeVersion stamp = CodeVersion.parse(seen.stamp(), datasetShard.names());
+        if (move.isOld() && seen.shapeChanged() && seen.standing().alone() && !stamp.isOfEarlierRelease()) {
+            // The change has one copy, and no trigger tells of a new table's rows.
+            session.execute(template.fill("SELECT ${code}.note_written_alone()"));
+        }
         if (contracted) {
             // Facts would have recovered controllers finish the contract.
             stamp.requireNotAheadOf(move.amendment());

@@ -10,6 +10,7 @@ CREATE FUNCTION ${code}.require_only_members() RETURNS void LANGUAGE plpgsql AS 
 DECLARE
   _table record;
 BEGIN
+  PERFORM ${code}.note_written_alone() FROM ${move}.fences WHERE slice = 0 AND alone;
   FOR _table IN
     SELECT c.oid AS id, coalesce(pg_partition_root(c.oid), c.oid) AS root, bool_or(l.mode = 'AccessExclusiveLock' AND age(c.xmin) <= 0) AS defined
     FROM pg_lock_status() l, LATERAL (SELECT oid, xmin, relkind, relpersistence, relnamespace FROM pg_class WHERE oid = l.relation OFFSET 0) c
