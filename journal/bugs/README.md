@@ -333,6 +333,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [An UPDATE in pieces was taken for a setting](pieced-update-taken-for-a-setting.md)
 - [A prepared statement was another statement after a handoff](prepared-statement-changed-at-a-handoff.md)
 - [A function that only read ended its session at a handoff](reading-function-ended-its-session.md)
+- [A restored old store never took back a value that had cascaded and was used again](readmit-stuck-on-a-reused-code.md)
 - [A restored old store never took back many rows that refer to each other](readmit-stuck-on-mutual-keys.md)
 - [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
 - [A commit that was refused had notified](refused-commit-notified.md)

@@ -228,8 +228,7 @@ class MoveSuspensionsTest {
 
     @Test
     void aRepairIsNotRepeatedByTheVerificationAfterASuspension() {
-        MoveScenario move = MoveScenario.verified()
-                .run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW));
+        MoveScenario move = MoveScenario.verified().run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW));
 
         assertThat(outage(move).rules.orders().migration().repair()).isNull();
     }

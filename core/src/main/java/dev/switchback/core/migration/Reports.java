@@ -120,7 +120,8 @@ public final class Reports {
         if (migration != null
                 && migration.orders().repair() != null
                 && dataset.shards().stream()
-                        .allMatch(shard -> shard.mirror(migration.layoutId()).verifiedRound() >= migration.verifyRound())) {
+                        .allMatch(shard ->
+                                shard.mirror(migration.layoutId()).verifiedRound() >= migration.verifyRound())) {
             draft.emit(new Event.MigrationSet(migration.withRound(migration.verifyRound())));
         }
     }

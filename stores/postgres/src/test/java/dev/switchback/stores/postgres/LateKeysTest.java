@@ -205,6 +205,22 @@ class LateKeysTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aValueThatCascadedAndWasUsedAgainIsTakenBack(boolean asAGroup) throws SQLException {
+        try (MoveRig rig =
+                (asAGroup ? MoveRig.ofGroup(PEOPLE) : people()).start().fill()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            Rig.served(rig.wrapped("""
+                    UPDATE people SET mail = 'z' WHERE id = 1; INSERT INTO people VALUES (4, 'a');
+                    UPDATE people SET boss = 'a' WHERE id = 3"""));
+
+            rig.restore(backup);
+
+            assertBothHave(rig, "SELECT concat(id, mail, boss) FROM people", "1z", "2b", "3ca", "4a");
+        }
+    }
+
     @Test
     void aPartitionedTableGetsItsKeyOnceAfterAnAmendment() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup("""

@@ -141,9 +141,12 @@ class ReattachTest {
 
     @Test
     void andOfAGroupsNewTableAndOfAnyCommitThroughThePort() throws SQLException {
-        try (MoveRig move = MoveRig.ofGroup("CREATE TABLE t (id int PRIMARY KEY)").start().fill()) {
+        try (MoveRig move =
+                MoveRig.ofGroup("CREATE TABLE t (id int PRIMARY KEY)").start().fill()) {
             Fences old = move.detach().side(true).fences();
-            move.old.alter(Names.of(Fixtures.DATASET).template().fill("SELECT lo_unlink(lo_create(0)); SELECT ${sql}.before_commit()"));
+            move.old.alter(Names.of(Fixtures.DATASET)
+                    .template()
+                    .fill("SELECT lo_unlink(lo_create(0)); SELECT ${sql}.before_commit()"));
             assertThat(old.lastWrittenAlone()).contains(old.read().orElseThrow().highestEpoch());
 
             move.attachAgain().detach().old.alter("CREATE TABLE bills AS SELECT 1 AS id");

@@ -57,6 +57,40 @@ BEGIN
   WHERE (parse_ident(assignment, false))[1] = name AND get_bit(_columns[nth], n::integer - 1) = 1;
 END $switchback$;
 
+-- The records are the sum of many writes, so a key's action may change rows that were written back since, as when a code that had
+-- cascaded is used again. This stores those once more, and any other record that the action reaches as it was.
+CREATE FUNCTION ${code}.store_mending(_keys ${code}.key[], _records ${code}.record[], _cascades text) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _reached text;
+  _others ${code}.key[];
+BEGIN
+  _records := ARRAY(SELECT _records[n] FROM generate_subscripts(_keys, 1) n ORDER BY n);
+  LOOP
+    BEGIN
+      PERFORM set_config(${keysBeingPut}, _keys::text, true);
+      PERFORM ${code}.store_watched(_keys, _records, false, _cascades, ${tablesOfKeys});
+      PERFORM ${code}.store_watched(_keys, _records, false, 'never', ${tablesOfKeys});
+      PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)) WHERE _others IS NOT NULL;
+      RETURN;
+    EXCEPTION WHEN restrict_violation THEN
+      GET STACKED DIAGNOSTICS _reached = PG_DATATYPE_NAME;
+      IF _reached = '' THEN
+        RAISE;
+      END IF;
+      _others := ARRAY(SELECT unnest(_reached::${code}.key[]) EXCEPT SELECT unnest(_keys));
+      PERFORM ${code}.lock_roots(_others);
+      -- Storing them again must lose no column and no write, and fire no trigger.
+      IF NOT ${code}.may_replace() OR (${code}.read_out(_others))._unfit <> '{}' OR EXISTS (SELECT FROM ${code}.triggered_among(${tables}::oid[]))
+         OR ${mapsTables} AND NOT ${isOld} OR EXISTS (SELECT FROM (SELECT unnest(_others) AS key) k WHERE ${code}.is_served(key)) THEN
+        RAISE restrict_violation USING MESSAGE = SQLERRM;
+      END IF;
+      SELECT _keys || _others, _records || ${code}.load_old(_others), 'never' INTO _keys, _records, _cascades;
+    END;
+  END LOOP;
+END $switchback$;
+
 -- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.
 CREATE FUNCTION ${code}.store_as_one(_link integer, _items ${code}.item[], _clash boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -144,7 +178,7 @@ BEGIN
   _items := ARRAY(SELECT ROW(ROW(${keyOfK}), epoch, counter, ${code}.record_of(record), link, false)::${code}.item
                   FROM unnest(_keys) k, LATERAL (SELECT link, epoch, counter, record FROM ${code}.held_back t WHERE ${versionMatches} OFFSET 0) held);
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
-  PERFORM set_config(${keysBeingPut}, _keys::text, true), ${code}.store_watched(_keys, _records, false, 'never', ${tablesOfKeys});
+  PERFORM ${code}.store_mending(_keys, _records, 'never');
   PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
   PERFORM ${code}.note_changed(unit::integer, array_agg(key)) FROM unnest(_items) GROUP BY unit;
 END $switchback$;

@@ -153,7 +153,12 @@ BEGIN
   END IF;
   -- A row of a table that the old store lacks may have another key here.
   _ignored := set_config(${updated}, CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND ${mapsTables} THEN 'rows' ELSE '' END, true);
-  _ignored := ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END, _tied);
+  _cascades := CASE WHEN _rekeyed THEN 'never' ELSE _cascades END;
+  IF current_setting(${parking}, true) = 'on' AND NOT _replace THEN
+    _ignored := ${code}.store_mending(_keys, _records, _cascades);
+  ELSE
+    _ignored := ${code}.store_watched(_keys, _records, _replace, _cascades, _tied);
+  END IF;
   _ignored := set_config(${updated}, '', true);
   IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';

@@ -73,7 +73,9 @@ DECLARE
 BEGIN
   IF _being_put IS NOT NULL THEN
     IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
-      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only';
+      -- store_mending catches the keys, which must reach no log.
+      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
+        DATATYPE = CASE WHEN current_setting(${parking}, true) = 'on' THEN _keys::text ELSE '' END;
     END IF;
     RETURN;
   END IF;
