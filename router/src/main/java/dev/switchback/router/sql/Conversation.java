@@ -335,7 +335,7 @@ final class Conversation implements Transactions.Host {
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
-        transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY;
+        transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();

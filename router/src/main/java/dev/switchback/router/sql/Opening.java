@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.router.sql.Statement.Kind;
 import java.util.function.Consumer;
@@ -9,7 +10,11 @@ import java.util.function.Consumer;
  * then renames the gate, so that they fail and the server skips what follows. None takes a snapshot unless it says so.
  */
 final class Opening {
-    private Opening() {}
+    private static final String HOLDS_ADVISORY_LOCK = SqlFile.named("holds_advisory_lock.sql");
+private static final Diagnostic LOCK_LEFT_BEHIND = PortErrors.of(SqlState.SERIALIZATION_FAILURE,
+    "other sessions may have gone on to another store, where an advisory lock of this one's holds nobody up; try it again");
+
+private Opening() {}
 
     /** In a transaction of its own, so that the client's takes its snapshot later, and holds up no step meanwhile. */
     static void outwaitOrphans(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
@@ -34,11 +39,8 @@ final class Opening {
         if (letsGo) {
             server.run("SAVEPOINT switchback").onFailure(failed);
         }
-        server.run("LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
-        if (entry.latch() != null) {
-            // Like LOCK, this takes no snapshot.
-            server.run("SET CONSTRAINTS " + entry.latch() + " IMMEDIATE").onFailure(failed);
-        }
+        takeGate(server, entry, failed);
+transaction.hasLetGo = letsGo;
         if (entry.mode() == Entry.Mode.NEW) {
             server.run("SET LOCAL switchback.at_gate = on").onFailure(failed);
         }
@@ -49,5 +51,36 @@ final class Opening {
             server.run("ROLLBACK TO switchback").onFailure(failed);
             server.run("RELEASE switchback").onFailure(failed);
         }
+    }
+
+    private static void takeGate(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
+        server.run("LOCK " + entry.gate() + " IN ROW EXCLUSIVE MODE").onFailure(failed);
+        if (entry.latch() != null) {
+            // Like LOCK, this takes no snapshot.
+            server.run("SET CONSTRAINTS " + entry.latch() + " IMMEDIATE").onFailure(failed);
+        }
+    }
+
+    /** At a request's end. The next store would grant a report's advisory lock a second time, so one that has any takes the gate again. */
+    static void guardAdvisoryLocks(Transaction transaction, Runnable then, Consumer<Diagnostic> refused) {
+        if (!transaction.hasLetGo) {
+            then.run();
+            return;
+        }
+        Upstream server = transaction.server;
+        Answer holds = server.run(HOLDS_ADVISORY_LOCK);
+        server.whenQuiet(() -> {
+            Diagnostic failure = holds.failure();
+            if (failure != null && !failure.is(SqlState.IN_FAILED_SQL_TRANSACTION)) {
+                refused.accept(failure);
+            } else if (!holds.succeeded() || holds.isFalse()) {
+                then.run();
+            } else {
+                takeGate(server, transaction.entry, _ -> {});
+                server.whenQuiet(() -> {
+                    if (server.hasFailed()) { refused.accept(LOCK_LEFT_BEHIND); } else { then.run(); }
+                });
+            }
+        });
     }
 }

@@ -339,7 +339,8 @@ final class Transactions {
         } else if (block.isOpen()) {
             Runnable clear = () -> awaitClearance(transaction, then);
             if (transaction.hasSnapshot) {
-                OtherCopies.check(transaction, replies, clear, clear, refusal -> withdraw(transaction, refusal, then));
+                Consumer<Diagnostic> refused = refusal -> withdraw(transaction, refusal, then);
+OtherCopies.check(transaction, replies, () -> Opening.guardAdvisoryLocks(transaction, clear, refused), clear, refused);
             } else {
                 clear.run();
             }

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an application or an operator does with no fault, and the port must not get in the way of. */
 class OrdinaryWorkTest extends PortFixture {
+private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");
@@ -74,8 +75,30 @@ class OrdinaryWorkTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT pg_advisory_lock(7); %s; TABLE notes", "%s; SELECT pg_try_advisory_xact_lock(7)"})
+    void butOneWithAnAdvisoryLockDoes(String form) {
+        store.turn("OLD");
+        try (RawClient client = client()) {
+            List.of(form.formatted(REPORT).split(";", -1)).forEach(client::ask);
+
+            assertThatThrownBy(() -> store.execute("BEGIN; LOCK gate_2.gate IN SHARE MODE NOWAIT")).hasMessageContaining("could not obtain lock");
+        }
+    }
+
     @Test
-    void aProcedureMayCommitAsOftenAsItLikes() {
+    void andItGetsNoneOnceTheHandoffHasPassedIt() {
+        store.turn("OLD");
+        try (RawClient client = client()) {
+            client.ask(REPORT + "; TABLE notes");
+            handOff("NEW");
+
+            assertThat(client.ask("TABLE notes")).endsWith("Z:T");
+            assertThat(client.ask("SELECT pg_try_advisory_xact_lock(7)")).isEqualTo("T E:40001 Z:E");
+        }
+    }
+
+@Test void aProcedureMayCommitAsOftenAsItLikes() {
         store.turn("OLD");
         try (RawClient client = client()) {
             assertThat(client.ask("""
