@@ -78,7 +78,9 @@ public final class Admission {
         if (!bytes.tryTake(owner, cost)) {
             return shed.apply(OVERLOADED);
         }
-        if (large && !largeBodies.tryTake(owner, bodyBytes)) {
+        // The largest transaction, as text, takes all the room.
+long room = Math.min(bodyBytes, Payloads.BODY_CEILING_BYTES);
+if (large && !largeBodies.tryTake(owner, room)) {
             bytes.giveBack(owner, cost);
             return shed.apply(OVERLOADED);
         }
@@ -86,7 +88,7 @@ public final class Admission {
         var _ = reply.whenComplete((_, _) -> {
             bytes.giveBack(owner, cost);
             if (large) {
-                largeBodies.giveBack(owner, bodyBytes);
+                largeBodies.giveBack(owner, room);
             }
         });
         return reply;

@@ -1,5 +1,6 @@
 package dev.switchback.agent.traffic;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.data.DataReply;
@@ -25,7 +26,14 @@ class AdmissionTest {
         assertThat(admits(agent.ofShard("stalled", 0), bodyBytes)).isTrue();
     }
 
-    private void stall(Admission shard, int bodyBytes) {
+    @Test
+void theLargestTransactionIsTakenAlone() {
+    int asText = 24 << 20;
+    assertThat(admits(agent.ofShard("moved", 0), asText)).isTrue();
+    assertThat(admits(agent.ofShard("moved", 0), asText)).isFalse();
+}
+
+private void stall(Admission shard, int bodyBytes) {
         while (admits(shard, bodyBytes)) {
             assertThat((long) waiting.size() * bodyBytes).isLessThan(Payloads.BODY_CEILING_BYTES);
         }

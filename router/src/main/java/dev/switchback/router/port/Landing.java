@@ -1,5 +1,9 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.Backoff;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.time.Duration;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
@@ -21,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** One sealed transaction's way to the old store, through an agent. */
 final class Landing implements Entry.Sealed {
     private static final String RETRY = "40001";
+private static final Duration ROOM_WAIT = Duration.ofSeconds(30);
+private static final Executor A_LITTLE_LATER = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+
+/** An agent has room for only a few of these, even with no other load. */
+private static final int LARGE_CHARS = 1 << 20;
 
     // The columns of the seal's row.
     private static final int LINK = 0;
@@ -63,7 +72,7 @@ final class Landing implements Entry.Sealed {
     /** A "not landed" is passed on as silence, since a holder may trust it only as the answer to {@link #decide}. */
     @Override
     public CompletableFuture<Optional<SqlRefusal>> land() {
-        return ask(new PortRequest.Land(transaction))
+        return landOnceThereIsRoom(new Backoff(ROOM_WAIT))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof ProblemException unsent
                                 && unsent.problem().status() == 503
                         ? CompletableFuture.completedFuture(new Verdict.No(
@@ -93,7 +102,16 @@ final class Landing implements Entry.Sealed {
         return new StoreCalls(dataset).unseal();
     }
 
-    private CompletableFuture<Verdict> ask(PortRequest.Question question) {
+    /** An agent that sheds a call has done nothing with it. */
+    private CompletableFuture<Verdict> landOnceThereIsRoom(Backoff patience) {
+        return ask(new PortRequest.Land(transaction)).exceptionallyCompose(failure ->
+                failure.getCause() instanceof ProblemException shed && shed.problem().code().equals("overloaded")
+                        && transaction.chars() > LARGE_CHARS && !patience.isOver()
+                ? CompletableFuture.completedFuture(patience).thenComposeAsync(this::landOnceThereIsRoom, A_LITTLE_LATER)
+                : CompletableFuture.failedFuture(failure));
+    }
+
+private CompletableFuture<Verdict> ask(PortRequest.Question question) {
         return cluster.ask(new PortRequest(dataset, link, transaction.seal().stamps(), question))
                 .thenApply(reply -> ((DataReply.Decided) reply).verdict());
     }

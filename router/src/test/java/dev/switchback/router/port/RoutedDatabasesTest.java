@@ -199,7 +199,18 @@ class RoutedDatabasesTest {
                 .containsOnly("40001");
     }
 
-    private Entry enter(String name, boolean old, boolean... open) {
+    @Test
+void aLargeOneWaitsForRoomAtItsAgent() {
+    Landing landing = Landing.of(cluster, "orders", Stream.of("0", "3", "77", "5,0", null, "x".repeat(1 << 20))
+        .map(text -> text == null ? null : text.getBytes(StandardCharsets.US_ASCII)).toList());
+
+    var verdict = landing.land();
+    cluster.fail(503, "overloaded");
+
+    assertThat(verdict).isNotDone();
+}
+
+private Entry enter(String name, boolean old, boolean... open) {
         Database database = databases.named(name);
         GateEntry admission = new GateEntry(
                 "gate",
