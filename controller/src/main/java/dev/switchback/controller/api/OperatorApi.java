@@ -95,13 +95,18 @@ public final class OperatorApi {
     }
 
     private PortSessions sessionsFor(Command command) {
-        if (!(command instanceof Command.Cutover cutover)) {
+        String migration = switch (command) {
+ case Command.Cutover cutover -> cutover.migration();
+ case Command.Contract contract -> contract.migration();
+ default -> null;
+};
+if (migration == null) {
             return PortSessions.NONE;
         }
         State state = quorum.read(null);
-        return state.migrating(cutover.migration())
+        return state.migrating(migration)
                 .filter(Dataset::moving)
-                .map(dataset -> ports.now(state, dataset.name(), true))
+                .map(dataset -> ports.now(state, dataset.name(), command instanceof Command.Cutover))
                 .orElse(PortSessions.NONE);
     }
 

@@ -1,5 +1,7 @@
 package dev.switchback.core.rules;
 
+import dev.switchback.core.gates.Gates;
+import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.cluster.Addresses;
 import dev.switchback.core.cluster.Freezes;
 import dev.switchback.core.cluster.Roll;
@@ -145,7 +147,10 @@ final class Commands {
             case Command.Cutover cutover -> verbs.cutover(cutover, operate.sessions());
             case Command.Rollback rollback -> verbs.rollback(rollback, unseen);
             case Command.Approve approve -> verbs.approve();
-            case Command.Contract contract -> verbs.contract(unseen);
+            case Command.Contract contract -> {
+ draft.state().migrating(contract.migration()).ifPresent(dataset -> Gates.require(new PortGate(dataset, operate.sessions()).againstContract()));
+ yield verbs.contract(unseen);
+}
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.AddToken add -> Tokens.add(draft, add);
             case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);

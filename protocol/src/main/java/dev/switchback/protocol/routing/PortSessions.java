@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record PortSessions(List<Group> groups) {
     public static final String PATH = "/v1/port/sessions";
-    public static final PortSessions NONE = new PortSessions(List.of());
+    /** The anchor of a session that names a move's old store, and has changed rows there since cutover. */
+public static final String WRITES_WHAT_STAYS = "writes of tables that stay";
+
+public static final PortSessions NONE = new PortSessions(List.of());
 
     /** With logins, the router tries each role's password on the move's new store, which may take seconds. */
     public static String path(String dataset, boolean withLogins) {

@@ -54,8 +54,9 @@ final class RoutedEntry implements Entry {
         return mirrored.isEmpty() ? Mode.ALONE : admission.old() ? Mode.OLD : Mode.NEW;
     }
 
-    @Override
-    public String gate() {
+    @Override public boolean isLeftBehind() { return mode() == Mode.OLD && mirrored.stream().noneMatch(GateEntry.LinkState::open); }
+
+@Override public String gate() {
         return admission.gate();
     }
 

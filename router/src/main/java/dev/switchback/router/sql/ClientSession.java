@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.Diagnostic;
@@ -110,7 +111,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
                         Wire.decoded(credentials.user()),
                         Wire.decoded(credentials.parameters().getOrDefault("application_name", "")),
                         client.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "",
-                        carried.anchor()))
+                        conversation.writesWhatStays() ? PortSessions.WRITES_WHAT_STAYS : carried.anchor()))
                 : Optional.empty();
     }
 

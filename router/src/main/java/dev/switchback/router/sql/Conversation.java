@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import java.util.regex.Pattern;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Frontend;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a client's messages and passes on the server's replies, one request at a time: a simple query, or all up to a Sync. */
 final class Conversation implements Transactions.Host {
-    private final ServerSeat seat;
+    private static final Pattern CHANGED_ROWS = Pattern.compile("(?:INSERT 0|UPDATE|DELETE|MERGE) [1-9]\\d*");
+
+private final ServerSeat seat;
     private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
@@ -37,6 +40,7 @@ final class Conversation implements Transactions.Host {
     private boolean copying;
     private boolean forwardsRest;
     private boolean midResult;
+private volatile boolean writesWhatStays;
 
     Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
         this.seat = parts.seat();
@@ -56,7 +60,10 @@ final class Conversation implements Transactions.Host {
         return transactions;
     }
 
-    /** Whether the client has been told that it may send, and has sent nothing since. */
+    /** Any thread may ask. */
+boolean writesWhatStays() { return writesWhatStays; }
+
+/** Whether the client has been told that it may send, and has sent nothing since. */
     boolean isBetweenRequests() {
         return !midRequest;
     }
@@ -382,7 +389,8 @@ final class Conversation implements Transactions.Host {
 
     private void completed(Part reply, @Nullable Transaction transaction) {
         String tag = reply.type() == Backend.COMMAND_COMPLETE ? Wire.readText(reply.body()) : "";
-        if (tag.equals("DISCARD ALL")) {
+        if (transaction != null && transaction.entry.isLeftBehind() && CHANGED_ROWS.matcher(tag).matches()) { writesWhatStays = true; }
+if (tag.equals("DISCARD ALL")) {
             carried.clues().noteAllDiscarded();
         }
         if (transaction != null && !midResult && transaction.hasRun) {

@@ -26,7 +26,10 @@ public interface Entry {
 
     Mode mode();
 
-    /** The view that each transaction locks first, qualified and quoted. */
+    /** It names a move's old store, which no longer has the authority. So whatever it can still write stays behind. */
+boolean isLeftBehind();
+
+/** The view that each transaction locks first, qualified and quoted. */
     String gate();
 
     /** In a move, the constraint that each transaction then names, which is gone once the store's answer has changed. */

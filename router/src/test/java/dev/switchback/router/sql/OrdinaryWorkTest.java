@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import dev.switchback.protocol.routing.PortSessions;
 import static dev.switchback.router.sql.RawClient.SYNC;
 import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.parse;
@@ -97,6 +98,18 @@ private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, REA
             assertThat(client.ask("SELECT pg_try_advisory_xact_lock(7)")).isEqualTo("T E:40001 Z:E");
         }
     }
+
+@Test
+void aSessionThatWritesInAStoreWithNoAuthorityIsMadeKnownToContract() {
+    store.turn("OLD");
+    router.leftBehind = true;
+    try (RawClient client = client()) {
+        client.ask("TABLE notes; DELETE FROM late");
+        assertThat(port.sessions().getFirst().anchor()).isNull();
+        client.ask("INSERT INTO late VALUES (1)");
+        assertThat(port.sessions().getFirst().anchor()).isEqualTo(PortSessions.WRITES_WHAT_STAYS);
+    }
+}
 
 @Test void aProcedureMayCommitAsOftenAsItLikes() {
         store.turn("OLD");

@@ -22,6 +22,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
+volatile boolean leftBehind;
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String outwaitOrphansSql = "SELECT";
@@ -156,8 +157,9 @@ final class StandInRouter implements Databases, Database, Room, Roster {
             return null;
         }
 
-        @Override
-        public String gate() {
+        @Override public boolean isLeftBehind() { return leftBehind; }
+
+@Override public String gate() {
             return gate;
         }
 
