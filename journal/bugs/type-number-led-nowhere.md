@@ -1,5 +1,5 @@
 # After a handoff, a type's number led nowhere
-Status: fixed for a session's own numbers. Open for those that a whole program keeps.
+Status: fixed, but for drivers that load all types ahead
 
 ## Who found it
 Three independent testers (models). pgjdbc looked up an enum's old number in the new catalog, and threw. An array of a table's rows got "cache lookup failed". By reading, two types could get one number.
@@ -13,10 +13,9 @@ The port rewrote numbers only in descriptions and in `Parse`, and only those of 
 - A type whose number the session knows as another's gets a free one. A driver that asks by an array cannot use that, so its session ends with `57P01`.
 - For a number that the store does not list, the port asks the name before it leaves, and the new number when it arrives. To list every table's row type would add two entries for each table to every login.
 
-## What stays open
-Django looks `hstore` up once in a process. A new connection from a process that began before cutover sends the same bytes as one from a process that began after it, and they need different numbers.
-So the port cannot choose, unless it shows the old number for ever and rewrites every read of a catalog, which would corrupt dumps. Only a server's upgrade mode can set an OID.
-`plan` now names such types, and says to restart. That is no fix.
+Django looks `hstore` up once in a process. A first attempt only had `plan` warn of that. Now [a program keeps the number that it was told](../one-number-for-a-program.md).
+
+asyncpg failed once on a composite that holds an enum, since the binary form has its fields' numbers. For a statement that another store described, the port now changes those in parameters and rows. One that it streams, from 16 kB up, passes unchanged.
 
 ## Test
-`TypeNumbersTest`, and `MovedBehaviourTest` for the plan.
+`TypeNumbersTest`, and `GateTest.theFirstNumberThatAProgramWasToldIsKeptForItsRole`.

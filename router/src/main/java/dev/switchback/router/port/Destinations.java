@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.router.sql.Entry;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -24,7 +25,9 @@ final class Destinations {
     private final Map<String, Destination.Server> servers = new ConcurrentHashMap<>();
     private final Map<Destination.Server, Map<Integer, String>> typeNames = new ConcurrentHashMap<>();
 
-    Destinations(Map<String, String> environment) {
+    private final Map<Destination.Server, Map<Integer, Entry.Container>> containers = new ConcurrentHashMap<>();
+
+Destinations(Map<String, String> environment) {
         this.environment = environment;
     }
 
@@ -54,7 +57,15 @@ final class Destinations {
                         new String(HexFormat.of().parseHex(type.getValue().asString()), StandardCharsets.UTF_8)));
     }
 
-    private Map<Integer, String> typesAt(Destination.Server server) {
+    Map<Integer, Entry.Container> learnContainers(Destination.Server server, Map<Long, String> forms) {
+ Map<Integer, Entry.Container> known = containers.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
+ forms.forEach((type, form) -> known.put(type.intValue(), Entry.Container.valueOf(form)));
+ // A database that is restored at the same address gives the numbers out anew.
+ known.keySet().removeIf(type -> !forms.containsKey(Integer.toUnsignedLong(type)));
+ return known;
+}
+
+private Map<Integer, String> typesAt(Destination.Server server) {
         return typeNames.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
     }
 

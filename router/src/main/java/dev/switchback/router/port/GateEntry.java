@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import java.util.Map;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
  * @param tellsCopies it has the function for {@link StoreCalls#copiesRead}
+ * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
@@ -22,7 +24,7 @@ record GateEntry(
         @Nullable LayoutId layout,
         boolean old,
         boolean givesAlibis,
-        boolean tellsCopies,
+        boolean tellsCopies, @Nullable Map<Long, String> containers,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {
@@ -30,7 +32,10 @@ record GateEntry(
     /** @param open the store is the authority for every slice */
     record LinkState(int link, boolean open, boolean alone, List<Epoch> epochs) {}
 
-    boolean moving() {
+    /** For a session to keep, since all share those. */
+GateEntry withoutContainers() { return new GateEntry(gate, latch, checksEveryCommit, layout, old, givesAlibis, tellsCopies, null, gaps, passDigest, links); }
+
+boolean moving() {
         return !links.isEmpty();
     }
 }

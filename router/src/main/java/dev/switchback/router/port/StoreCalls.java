@@ -30,7 +30,9 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("copies_read(ARRAY['" + String.join("', '", datasets) + "'])");
     }
 
-    String beforeCommit() {
+    String toldTypes() { return "SELECT " + function("told_types($1)"); }
+
+String beforeCommit() {
         return "SELECT " + function("before_commit()");
     }
 

@@ -45,7 +45,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final SessionClues clues;
     private final Carried carried;
     private final TypeNumbers types = new TypeNumbers();
-    private final ClientMessages inbox;
+    private final ProgramTypes programTypes;
+private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
     private final ServerSeat seat;
@@ -74,9 +75,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.prepared = new Prepared(this::cutter, clues, types);
         this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
         this.carried = new Carried(clues, prepared, types.unlisted());
-        StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
+        this.programTypes = new ProgramTypes(() -> sessions.toldTypes(database.dataset(), credentials.user()), types, credentials);
+StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
-        SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
+        SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, programTypes, sessions.metrics());
         this.conversation = new Conversation(loop, parts, client::isWritable, this::close);
         this.ownBytes = OWN_BYTES + (client.pipeline().get(SslHandler.class) == null ? 0 : TLS_BYTES);
     }
@@ -171,7 +173,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     private void keepStateKnown() {
         Upstream server = seat.server();
-        String anchor = carried.anchorUnasked();
+        Entry entry = seat.entry();
+if (server != null && entry != null && programTypes.hasNews()) { programTypes.agreeWith(server, entry); }
+String anchor = carried.anchorUnasked();
         if (server == null && anchor != null) {
             // A listener or a lock's holder would not otherwise learn that its server is gone.
             close(PortErrors.cannotFollow(anchor));
@@ -185,8 +189,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         return conversation.isBetweenRequests() && conversation.transactions().current() == null;
     }
 
-    @Override
-    public void replied(Part reply) {
+    @Override public void entered(Upstream server, Entry entry) { programTypes.agreeWith(server, entry); }
+
+@Override public void replied(Part reply) {
         conversation.replied(reply);
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import java.util.List;
 import dev.switchback.pgwire.ClientLogin;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.SqlState;
@@ -30,7 +31,8 @@ final class ClientSessions implements ClientLogin.Host {
     private final SqlMetrics metrics;
     private final Endpoints endpoints = new Endpoints();
     private final Map<Long, ClientSession> open = new ConcurrentHashMap<>();
-    private volatile boolean stopping;
+    private final Map<List<String>, ToldTypes> toldTypes = new ConcurrentHashMap<>();
+private volatile boolean stopping;
 
     ClientSessions(Databases databases, Map<String, String> passwords, Room room, Roster roster, SqlMetrics metrics) {
         this.databases = databases;
@@ -56,7 +58,9 @@ final class ClientSessions implements ClientLogin.Host {
         return endpoints;
     }
 
-    Collection<ClientSession> all() {
+    ToldTypes toldTypes(String dataset, String role) { return toldTypes.computeIfAbsent(List.of(dataset, role), _ -> new ToldTypes()); }
+
+Collection<ClientSession> all() {
         return open.values();
     }
 

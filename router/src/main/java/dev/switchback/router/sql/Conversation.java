@@ -24,6 +24,7 @@ private final ServerSeat seat;
     private final Prepared prepared;
     private final Carried carried;
     private final TypeNumbers types;
+private final ProgramTypes programTypes;
     private final SqlMetrics metrics;
     private final Transactions transactions;
     private final StandIn standIn;
@@ -40,6 +41,7 @@ private final ServerSeat seat;
     private boolean copying;
     private boolean forwardsRest;
     private boolean midResult;
+private @Nullable NumbersInValues renumbering;
 private volatile boolean writesWhatStays;
 
     Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
@@ -49,6 +51,7 @@ private volatile boolean writesWhatStays;
         this.prepared = parts.prepared();
         this.carried = parts.carried();
         this.types = parts.types();
+this.programTypes = parts.programTypes();
         this.metrics = parts.metrics();
         this.transactions = new Transactions(loop, parts, this);
         this.standIn = new StandIn(transactions, prepared, replies);
@@ -80,7 +83,7 @@ boolean writesWhatStays() { return writesWhatStays; }
 
     @Override
     public void forgetReplies() {
-        copying = midResult = false;
+        copying = false; endResult();
     }
 
     @Override
@@ -276,7 +279,8 @@ boolean writesWhatStays() { return writesWhatStays; }
             }
             accept(message, true);
             keepText(message, statement, transaction);
-            prepared.forward(message, statement, transaction);
+            watchForTypeNumbers(message, server);
+prepared.forward(message, statement, transaction);
             if (runs) {
                 sent(message, statement, transaction);
             }
@@ -301,7 +305,17 @@ boolean writesWhatStays() { return writesWhatStays; }
         return true;
     }
 
-    private void keepText(Message message, Statement statement, Transaction transaction) {
+    private void watchForTypeNumbers(Message message, Upstream server) {
+  if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
+    programTypes.watch(message, prepared.textOf(message), server);
+  } else if (message.type() == Frontend.EXECUTE && prepared.renumberingOf(message) instanceof NumbersInValues ofRows) {
+    server.inTurn(() -> renumbering = ofRows, null);
+  }
+}
+
+private void endResult() { midResult = false; renumbering = null; programTypes.endResult(); }
+
+private void keepText(Message message, Statement statement, Transaction transaction) {
         if (transaction.texts == null) {
             return;
         }
@@ -379,12 +393,13 @@ boolean writesWhatStays() { return writesWhatStays; }
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
+if (renumbering != null && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast()) { renumbering.change(reply.body()); }
             }
             case Backend.COMMAND_COMPLETE, Backend.PORTAL_SUSPENDED -> completed(reply, transaction);
             case Backend.COPY_IN -> copying = eager = true;
             default -> {}
         }
-        replies.add(reply);
+        replies.add(programTypes.toClient(reply));
     }
 
     private void completed(Part reply, @Nullable Transaction transaction) {
@@ -399,14 +414,11 @@ if (tag.equals("DISCARD ALL")) {
                 transaction.clearance.noteResult();
             } else {
                 transaction.clearance.noteCount();
-            }
-        }
-        midResult = false;
-    }
+            } } endResult(); }
 
     /** An error of the client's statement. */
     void failed(Diagnostic error) {
-        midResult = copying = false;
+        copying = false; endResult();
         if (!transactions.takes(error)) {
             Transaction transaction = transactions.current();
             if (transaction != null && transaction.hasRun) {

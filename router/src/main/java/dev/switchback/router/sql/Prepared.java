@@ -31,7 +31,8 @@ final class Prepared {
     private final TypeNumbers types;
     private final Map<String, KeptStatement> statements = new HashMap<>(2);
     private final Map<String, Statement> portals = new HashMap<>(2);
-    private final LiteralSettings literalSettings = new LiteralSettings();
+    private final Map<String, NumbersInValues> renumberedPortals = new HashMap<>(0);
+private final LiteralSettings literalSettings = new LiteralSettings();
     /** Those whose Parse is about to be sent again. The client may have their descriptions already. */
     private final Map<String, KeptStatement> rewound = new HashMap<>(0);
 
@@ -190,7 +191,7 @@ final class Prepared {
             }
         } else if (message.type() == Frontend.BIND) {
             KeptStatement bound = statements.get(Wire.readText(Wire.skipText(message.body())));
-            bytes = bound == null ? bytes : bound.lookup.toServer(message, types);
+            bytes = bound == null ? bytes : renumbered(message, bound, transaction.entry);
         } else if (message.type() == Frontend.QUERY || message.type() == Frontend.EXECUTE) {
             statement.deallocates().forEach(name -> standInFor(name, server));
             SqlPrepare prepares = statement.prepares();
@@ -203,7 +204,29 @@ final class Prepared {
         }
     }
 
-    /** One that is only going to be dropped need not be valid any more. */
+    private byte[] renumbered(Message bind, KeptStatement bound, Entry entry) {
+  byte[] bytes = bound.lookup.toServer(bind, types);
+  Shape shape = bound.shape;
+  String portal = Wire.readText(bind.body());
+  renumberedPortals.remove(portal);
+  List<Integer> parameterTypes = bind.isWhole() ? bound.renumberedParameterTypes(types) : List.of();
+  try {
+    if (bind.isWhole() && shape != null && shape.hasTypesFromElsewhere(types.names())) {
+      renumberedPortals.computeIfAbsent(portal, _ -> NumbersInValues.toClient(bytes, shape, entry, types));
+    }
+    return parameterTypes.isEmpty() ? bytes : NumbersInValues.toServer(bytes, parameterTypes, entry, types);
+  } catch (IndexOutOfBoundsException malformed) {
+    // The server says what is wrong with it.
+    return bytes;
+  }
+}
+
+/** How the rows of this Execute must be changed, if they must. */
+@Nullable NumbersInValues renumberingOf(Message execute) {
+  return renumberedPortals.isEmpty() ? null : renumberedPortals.get(Wire.readText(execute.body()));
+}
+
+/** One that is only going to be dropped need not be valid any more. */
     private void standInFor(String name, Upstream server) {
         KeptStatement kept = statements.get(name);
         if (!name.isEmpty() && kept != null && !kept.isOnServer) {
@@ -374,6 +397,7 @@ final class Prepared {
     void noteNoTransaction() {
         rewound.clear();
         portals.clear();
+renumberedPortals.clear();
         portalBytes = 0;
     }
 

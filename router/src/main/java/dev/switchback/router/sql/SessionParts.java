@@ -7,5 +7,5 @@ record SessionParts(
         Replies replies,
         Prepared prepared,
         Carried carried,
-        TypeNumbers types,
+        TypeNumbers types, ProgramTypes programTypes,
         SqlMetrics metrics) {}

@@ -1,5 +1,7 @@
 package dev.switchback.router.sql;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.Wire;
@@ -29,7 +31,8 @@ final class Shape {
     /** These have other numbers on another server, so the digest has only their places. */
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
-    private byte[] columnsDigest = {};
+    private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
+private byte[] columnsDigest = {};
 
     Shape(Map<Integer, String> typeNames) {
         this.typeNames = typeNames;
@@ -47,8 +50,7 @@ final class Shape {
     }
 
     private void takeColumns(ByteBuf body) {
-        MessageDigest digest = newDigest();
-        for (int left = Wire.readCount(body); left > 0; left--) {
+        MessageDigest digest = newDigest(); int count = Wire.readCount(body); for (int place = 0; place < count; place++) {
             int start = body.readerIndex();
             digest.update(body.nioBuffer(start, Wire.skipText(body).readerIndex() - start));
             int type = body.skipBytes(ORIGIN_BYTES).readInt();
@@ -57,6 +59,7 @@ final class Shape {
             boolean isUsers = TypeNumbers.isUsers(type);
             if (isUsers) {
                 usersColumnTypes.add(type);
+usersColumnPlaces.add(place);
             }
             digest.update(ByteBuffer.allocate(2 * Integer.BYTES)
                     .putInt(isUsers ? 0 : type)
@@ -86,7 +89,26 @@ final class Shape {
                 .toList();
     }
 
-    private Optional<Integer> numberAt(Map<Integer, String> namesThere, int type) {
+    /** Whether it has any of the user's types, under another store's numbers. */
+boolean hasTypesFromElsewhere(Map<Integer, String> namesHere) {
+  return Stream.concat(parameterTypes.stream(), usersColumnTypes.stream()).anyMatch(TypeNumbers::isUsers) && !typeNames.equals(namesHere);
+}
+
+/** The user's types among its columns, by their places, in another server's numbers. */
+Map<Integer, Integer> columnTypesAt(Map<Integer, String> namesThere) {
+  Map<Integer, Integer> there = new HashMap<>();
+  for (int at = 0; at < usersColumnTypes.size(); at++) {
+    there.put(usersColumnPlaces.get(at), numberAt(namesThere, usersColumnTypes.get(at)).orElse(0));
+  }
+  return there;
+}
+
+int ownNumberOf(Map<Integer, String> namesThere, int type) {
+  return Optional.ofNullable(namesThere.get(type))
+     .filter(name -> !name.equals(typeNames.get(type))).flatMap(name -> TypeNumbers.numberIn(typeNames, name)).orElse(type);
+}
+
+private Optional<Integer> numberAt(Map<Integer, String> namesThere, int type) {
         if (!TypeNumbers.isUsers(type)) {
             return Optional.of(type);
         }

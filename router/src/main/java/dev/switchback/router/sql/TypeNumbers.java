@@ -40,7 +40,8 @@ final class TypeNumbers {
 
     private final Set<String> namesLookedUp = new HashSet<>(2);
     private final UnlistedTypes unlisted = new UnlistedTypes();
-    private Destination.@Nullable Server server;
+    private boolean keepsOtherNumbers;
+private Destination.@Nullable Server server;
     private Map<Integer, String> present = Map.of();
 
     void arrive(Destination store) {
@@ -49,7 +50,17 @@ final class TypeNumbers {
         visited.put(store.server(), present);
     }
 
-    UnlistedTypes unlisted() {
+    /** The session's program knows the type by this number, unless the session has heard otherwise. */
+void keep(String name, int number) {
+  if (!firstMet.containsKey(name) && known.putIfAbsent(number, name) == null) {
+    firstMet.put(name, new Met(number, null));
+    keepsOtherNumbers |= !name.equals(present.get(number));
+  }
+}
+
+boolean showsOtherNumbers() { return keepsOtherNumbers || (visited.size() > 1 && !known.isEmpty()); }
+
+UnlistedTypes unlisted() {
         return unlisted;
     }
 
@@ -144,7 +155,7 @@ final class TypeNumbers {
         if (met != null && (isTaken || (!wasMetHere && !namesLookedUp.contains(name)))) {
             return met.number();
         }
-        int shown = isTaken ? FIRST_STAND_IN + known.size() : oid;
+        int shown = isTaken ? freeStandIn() : oid;
         known.put(shown, name);
         if (wasMetHere) {
             firstMet.put(name, new Met(shown, server));
@@ -152,7 +163,9 @@ final class TypeNumbers {
         return shown;
     }
 
-    static boolean isUsers(int oid) {
+    private int freeStandIn() { int number = FIRST_STAND_IN + known.size(); while (known.containsKey(number)) { number++; } return number; }
+
+static boolean isUsers(int oid) {
         return Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0;
     }
 }

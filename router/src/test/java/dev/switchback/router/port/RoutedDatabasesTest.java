@@ -217,9 +217,7 @@ private Entry enter(String name, boolean old, boolean... open) {
                 null,
                 false,
                 old ? OLD : NEW,
-                old,
-                true,
-                true,
+                old, true, true, Map.of(),
                 0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length)

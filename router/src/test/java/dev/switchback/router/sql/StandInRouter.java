@@ -22,6 +22,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
+final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
 volatile boolean leftBehind;
     volatile int parcelBytes;
     volatile String copiesReadSql;
@@ -158,6 +159,10 @@ volatile boolean leftBehind;
         }
 
         @Override public boolean isLeftBehind() { return leftBehind; }
+
+@Override public Container containerOf(int type) { return containers.get(type); }
+
+@Override public String toldTypesSql() { return null; }
 
 @Override public String gate() {
             return gate;

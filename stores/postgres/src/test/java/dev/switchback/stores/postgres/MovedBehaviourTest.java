@@ -256,20 +256,6 @@ class MovedBehaviourTest {
         }
     }
 
-    @Test
-    void anExtensionsTypeWhoseNumberAProgramMayKeepIsNamed() throws SQLException {
-        try (PlanningRig rig =
-                rig("CREATE EXTENSION citext; ALTER TABLE things ADD label citext, ADD labels citext[]")) {
-            rig.next.getFirst().alter("CREATE EXTENSION citext");
-
-            assertThat(rig.plan().warnings())
-                    .extracting(Blocker::message)
-                    .singleElement()
-                    .asString()
-                    .contains("citext[] has another number");
-        }
-    }
-
     private static PlanningRig rig(String setup) throws SQLException {
         return new PlanningRig(spec(setup));
     }

@@ -21,7 +21,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             // One step a line, in the order in which they run.
             "shard_2_gathered", "shard_2_direct_writers", "shard_2_unvalidated");
 
-    private static final List<String> TO_SHARD_3 = List.of();
+    private static final List<String> TO_SHARD_3 = List.of("shard_3_told_types");
 
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.

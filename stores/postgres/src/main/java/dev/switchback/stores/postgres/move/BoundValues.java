@@ -59,28 +59,12 @@ public record BoundValues(Session session) {
                 refusals.add(CODE, bound.harm(), bound.wayOn());
             }
         }
-        warnOfExtensionsTypes(old, remarks);
         if (session.isTrue(new SqlTemplate().render("move/bound_values#any_large_object"))) {
             remarks.warn(
                     "not_carried",
                     "the old database has large objects, and they stay there",
                     "see that no record refers to one by its number");
             old.tables().forEach(table -> refuseNumbersOfLargeObjects(table, refusals));
-        }
-    }
-
-    record ExtensionsType(String name) {}
-
-    private void warnOfExtensionsTypes(Mapping old, Remarks remarks) {
-        Object tables = old.tableNames().toArray(String[]::new);
-        String query = new SqlTemplate().render("move/bound_values#extensions_types");
-        for (ExtensionsType type : session.records(query, ExtensionsType.class, tables)) {
-            remarks.warn(
-                    "crossing",
-                    "the type " + type.name()
-                            + " has another number in the new database. A program that keeps such a number for all"
-                            + " of its connections, as Django does, reads its values as plain text on those that it opens after a handoff",
-                    "restart such programs just after a cutover or a rollback");
         }
     }
 

@@ -19,14 +19,6 @@ WHERE typnamespace = 'pg_catalog'::regnamespace
   AND (typname ~ '^(oid|reg.*|aclitem|tid|xid8?|cid|pg_lsn|(pg|txid)_snapshot)$' OR typname = 'xml' AND in_composite)
 ORDER BY 1, 2, 3
 
--- name: extensions_types
--- One that is a string anyway needs no decoder.
-SELECT DISTINCT format_type(t.oid, NULL) AS name
-FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_type e ON e.oid = coalesce(nullif(t.typelem, 0), t.oid)
-WHERE attrelid IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND attnum > 0 AND NOT attisdropped
-  AND e.oid >= 16384 AND e.typtype = 'b' AND t.typcategory <> 'S'
-ORDER BY 1
-
 -- name: any_large_object
 SELECT EXISTS (SELECT FROM pg_largeobject_metadata)
 

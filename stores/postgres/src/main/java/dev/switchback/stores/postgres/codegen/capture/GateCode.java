@@ -24,7 +24,8 @@ public record GateCode(Blueprint blueprint) {
         return String.join(
                 "\n",
                 template.render("codegen/capture/gate#functions"),
-                template.render("codegen/capture/writers#functions"),
+                template.render("codegen/capture/told_types#functions"),
+template.render("codegen/capture/writers#functions"),
                 move == null
                         ? template.render("codegen/capture/gate#in_one_database")
                         : template.render("codegen/capture/gate#in_a_move") + "\n"

@@ -1,0 +1,103 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * In binary form an array has its elements' type, and a composite those of its fields. A driver writes and expects the numbers of the
+ * store that described its statement, so after a handoff they are changed on the way.
+ *
+ * @param containers by their place among a message's values
+ */
+record NumbersInValues(Map<Integer, Entry.Container> containers, Entry entry, IntUnaryOperator renumber, boolean isToServer) {
+    private static final int DEEPEST = 32;
+
+    /** Gives a Bind with the present server's numbers. The client's own is left as it is. */
+    static byte[] toServer(byte[] bind, List<Integer> parameterTypes, Entry entry, TypeNumbers types) {
+        Map<Integer, Integer> places = new HashMap<>();
+        parameterTypes.forEach(type -> places.put(places.size(), type));
+        ByteBuf body = formatsOf(bind);
+        Map<Integer, Entry.Container> containers = inBinary(places, body, entry);
+        if (containers.isEmpty()) {
+            return bind;
+        }
+        byte[] changed = bind.clone();
+        new NumbersInValues(containers, entry, types::toServer, true).change(Unpooled.wrappedBuffer(changed).skipBytes(body.readerIndex()));
+        return changed;
+    }
+
+    /** For the rows that this Bind asks for, unless they need no change. */
+    static @Nullable NumbersInValues toClient(byte[] bind, Shape described, Entry entry, TypeNumbers types) {
+        ByteBuf body = formatsOf(bind);
+        body.skipBytes(Short.BYTES * Wire.readCount(body));
+        for (int left = Wire.readCount(body); left > 0; left--) {
+            body.skipBytes(Math.max(0, body.readInt()));
+        }
+        Map<Integer, String> present = types.names();
+        Map<Integer, Entry.Container> containers = inBinary(described.columnTypesAt(present), body, entry);
+        return containers.isEmpty() ? null : new NumbersInValues(containers, entry, type -> described.ownNumberOf(present, type), false);
+    }
+
+    private static ByteBuf formatsOf(byte[] bind) {
+        return Wire.skipText(Wire.skipText(Unpooled.wrappedBuffer(bind).skipBytes(Wire.HEADER_BYTES)));
+    }
+
+    /** Reads a list of formats, in which a single one stands for all. */
+    private static Map<Integer, Entry.Container> inBinary(Map<Integer, Integer> typesByPlace, ByteBuf formats, Entry entry) {
+        int count = Wire.readCount(formats);
+        BitSet binary = new BitSet();
+        for (int at = 0; at < count; at++) {
+            binary.set(at, Wire.readCount(formats) != 0);
+        }
+        Map<Integer, Entry.Container> containers = new HashMap<>(0);
+        typesByPlace.forEach((place, type) -> {
+            Entry.Container container = entry.containerOf(type);
+            if (container != null && binary.get(count == 1 ? 0 : place)) {
+                containers.put(place, container);
+            }
+        });
+        return containers;
+    }
+
+    /** In place, in a count of values and those values. */
+    void change(ByteBuf values) {
+        int count = Wire.readCount(values);
+        for (int at = 0; at < count; at++) {
+            changeValue(values, containers.get(at), 0);
+        }
+    }
+
+    private void changeValue(ByteBuf from, Entry.@Nullable Container container, int depth) {
+        ByteBuf value = from.readSlice(Math.max(0, from.readInt()));
+        if (container == null || !value.isReadable() || depth > DEEPEST) {
+            return;
+        }
+        int count = value.readInt();
+        if (container == Entry.Container.COMPOSITE) {
+            while (value.isReadable()) {
+                changeValue(value, changeNumber(value), depth + 1);
+            }
+            return;
+        }
+        // Its flags come before the type, and each dimension's length and lower bound after it.
+        Entry.Container ofElements = changeNumber(value.skipBytes(Integer.BYTES));
+        value.skipBytes(Math.clamp(2L * Integer.BYTES * count, 0, value.readableBytes()));
+        while (ofElements != null && value.isReadable()) {
+            changeValue(value, ofElements, depth + 1);
+        }
+    }
+
+    private Entry.@Nullable Container changeNumber(ByteBuf value) {
+        int before = value.readInt();
+        int after = renumber.applyAsInt(before);
+        value.setInt(value.readerIndex() - Integer.BYTES, after);
+        return entry.containerOf(isToServer ? after : before);
+    }
+}
