@@ -32,7 +32,14 @@ class PortGateTest {
     }
 
     @Test
-    void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
+void soItIsIfARouterHasNotSaidWhetherItHasSessions() {
+  CommandRequest request = new CommandRequest("canary", "ann", false, new Command.Cutover(MoveScenario.MOVE, 20));
+  move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(), true)));
+
+  assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+}
+
+@Test void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
         cutOver(1);
         move.settle();
 

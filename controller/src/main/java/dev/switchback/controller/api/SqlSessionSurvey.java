@@ -35,9 +35,8 @@ public final class SqlSessionSurvey {
 
     PortSessions now(State state, String dataset, boolean withLogins) {
         latest.keySet().retainAll(state.datasets().keySet());
-        PortSessions all = new PortSessions(askEach(state, router -> ask(router, dataset, withLogins)).stream()
-                .flatMap(answer -> answer.groups().stream())
-                .toList());
+        List<PortSessions> answers = askEach(state, router -> ask(router, dataset, withLogins));
+PortSessions all = new PortSessions(answers.stream().flatMap(answer -> answer.groups().stream()).toList(), answers.stream().anyMatch(PortSessions::incomplete));
         latest.put(dataset, new Asked(System.nanoTime(), all));
         return all;
     }
@@ -77,7 +76,7 @@ public final class SqlSessionSurvey {
 
     /** Logins are a second question, so that a router which hangs costs only the first one's wait. */
     private static PortSessions ask(ApiClient router, String dataset, boolean withLogins) {
-        PortSessions open = PortSessions.NONE;
+        PortSessions open = new PortSessions(List.of(), true);
         try {
             open = router.get(PortSessions.path(dataset, false), PortSessions.class, ANSWER_WAIT);
             return withLogins && !open.groups().isEmpty()

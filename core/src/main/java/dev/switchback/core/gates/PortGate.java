@@ -41,8 +41,8 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
         return links * perLink;
     }
 
-    public boolean keepsLinksWhole() {
-        return dataset.moving() && !sessions.groups().isEmpty();
+    /** Also in doubt, since a link that is split takes no SQL for as long as the canary lasts. */
+public boolean keepsLinksWhole() { return dataset.moving() && (!sessions.groups().isEmpty() || (sessions.incomplete() && dataset.shards().size() > 1));
     }
 
     /** With {@code whole}, every link is to be cut over. */

@@ -5,15 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions that a router's SQL port has open for one dataset. A controller gets them from {@link #path}, with the cluster's token.
+ *
+ * @param incomplete a router did not answer in time, and may have more
  */
-public record PortSessions(List<Group> groups) {
+public record PortSessions(List<Group> groups, boolean incomplete) {
     public static final String PATH = "/v1/port/sessions";
     /** The anchor of a session that names a move's old store, and has changed rows there since cutover. */
 public static final String WRITES_WHAT_STAYS = "writes of tables that stay";
 
 public static final PortSessions NONE = new PortSessions(List.of());
 
-    /** With logins, the router tries each role's password on the move's new store, which may take seconds. */
+    public PortSessions(List<Group> groups) { this(groups, false); }
+
+/** With logins, the router tries each role's password on the move's new store, which may take seconds. */
     public static String path(String dataset, boolean withLogins) {
         return PATH + "?dataset=" + dataset + "&logins=" + withLogins;
     }
