@@ -32,14 +32,15 @@ class PortGateTest {
     }
 
     @Test
-void soItIsIfARouterHasNotSaidWhetherItHasSessions() {
-  CommandRequest request = new CommandRequest("canary", "ann", false, new Command.Cutover(MoveScenario.MOVE, 20));
-  move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(), true)));
+    void soItIsIfARouterHasNotSaidWhetherItHasSessions() {
+        CommandRequest request = new CommandRequest("canary", "ann", false, new Command.Cutover(MoveScenario.MOVE, 20));
+        move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(), true)));
 
-  assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
-}
+        assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+    }
 
-@Test void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
+    @Test
+    void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
         cutOver(1);
         move.settle();
 
@@ -62,18 +63,22 @@ void soItIsIfARouterHasNotSaidWhetherItHasSessions() {
     }
 
     @Test
-void contractWaitsForThoseWhoWriteWhatStaysUnderTheOldStoresName() {
-    cutOver(100);
-    move.settle();
-    String name = ONE_LINK + ".main";
-    Command contract = new Command.Contract(MoveScenario.MOVE);
+    void contractWaitsForThoseWhoWriteWhatStaysUnderTheOldStoresName() {
+        cutOver(100);
+        move.settle();
+        String name = ONE_LINK + ".main";
+        Command contract = new Command.Contract(MoveScenario.MOVE);
 
-    assertThat(run(contract, new PortSessions.Group(name, "app", "monolith", PortSessions.WRITES_WHAT_STAYS, null, 1)))
-        .anyMatch(blocker -> blocker.message().contains("monolith"));
-    assertThat(run(contract, session(name))).noneMatch(blocker -> blocker.code().equals("port_not_ready"));
-}
+        assertThat(run(
+                        contract,
+                        new PortSessions.Group(name, "app", "monolith", PortSessions.WRITES_WHAT_STAYS, null, 1)))
+                .anyMatch(blocker -> blocker.message().contains("monolith"));
+        assertThat(run(contract, session(name)))
+                .noneMatch(blocker -> blocker.code().equals("port_not_ready"));
+    }
 
-@Test void statusNamesTheSessionsThatAHandoffEnds() {
+    @Test
+    void statusNamesTheSessionsThatAHandoffEnds() {
         PortSessions.Group listening = new PortSessions.Group(ONE_LINK, "app", "jobs", "a LISTEN", null, 2);
 
         assertThat(new PortGate(dataset(), new PortSessions(List.of(listening, session(ONE_LINK), listening))).notes())
@@ -81,9 +86,12 @@ void contractWaitsForThoseWhoWriteWhatStaysUnderTheOldStoresName() {
                         "a handoff ends 4 sessions of the SQL port: app (jobs) on " + ONE_LINK + ", with a LISTEN");
     }
 
-    private List<Blocker> cutOver(double percent, PortSessions.Group... sessions) { return run(new Command.Cutover(MoveScenario.MOVE, percent), sessions); }
+    private List<Blocker> cutOver(double percent, PortSessions.Group... sessions) {
+        return run(new Command.Cutover(MoveScenario.MOVE, percent), sessions);
+    }
 
-private List<Blocker> run(Command command, PortSessions.Group... sessions) { CommandRequest request = new CommandRequest( UUID.randomUUID().toString(), "ann", false, command);
+    private List<Blocker> run(Command command, PortSessions.Group... sessions) {
+        CommandRequest request = new CommandRequest(UUID.randomUUID().toString(), "ann", false, command);
         return move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(sessions))))
                         instanceof Outcome.Refused refused
                 ? refused.problem().blockers()

@@ -79,8 +79,8 @@ public final class Admission {
             return shed.apply(OVERLOADED);
         }
         // The largest transaction, as text, takes all the room.
-long room = Math.min(bodyBytes, Payloads.BODY_CEILING_BYTES);
-if (large && !largeBodies.tryTake(owner, room)) {
+        long room = Math.min(bodyBytes, Payloads.BODY_CEILING_BYTES);
+        if (large && !largeBodies.tryTake(owner, room)) {
             bytes.giveBack(owner, cost);
             return shed.apply(OVERLOADED);
         }

@@ -1,12 +1,12 @@
 package dev.switchback.agent.traffic;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.data.DataReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,13 +27,13 @@ class AdmissionTest {
     }
 
     @Test
-void theLargestTransactionIsTakenAlone() {
-    int asText = 24 << 20;
-    assertThat(admits(agent.ofShard("moved", 0), asText)).isTrue();
-    assertThat(admits(agent.ofShard("moved", 0), asText)).isFalse();
-}
+    void theLargestTransactionIsTakenAlone() {
+        int asText = 24 << 20;
+        assertThat(admits(agent.ofShard("moved", 0), asText)).isTrue();
+        assertThat(admits(agent.ofShard("moved", 0), asText)).isFalse();
+    }
 
-private void stall(Admission shard, int bodyBytes) {
+    private void stall(Admission shard, int bodyBytes) {
         while (admits(shard, bodyBytes)) {
             assertThat((long) waiting.size() * bodyBytes).isLessThan(Payloads.BODY_CEILING_BYTES);
         }

@@ -96,11 +96,11 @@ public final class OperatorApi {
 
     private PortSessions sessionsFor(Command command) {
         String migration = switch (command) {
- case Command.Cutover cutover -> cutover.migration();
- case Command.Contract contract -> contract.migration();
- default -> null;
-};
-if (migration == null) {
+            case Command.Cutover cutover -> cutover.migration();
+            case Command.Contract contract -> contract.migration();
+            default -> null;
+        };
+        if (migration == null) {
             return PortSessions.NONE;
         }
         State state = quorum.read(null);

@@ -36,7 +36,9 @@ public final class SqlSessionSurvey {
     PortSessions now(State state, String dataset, boolean withLogins) {
         latest.keySet().retainAll(state.datasets().keySet());
         List<PortSessions> answers = askEach(state, router -> ask(router, dataset, withLogins));
-PortSessions all = new PortSessions(answers.stream().flatMap(answer -> answer.groups().stream()).toList(), answers.stream().anyMatch(PortSessions::incomplete));
+        PortSessions all = new PortSessions(
+                answers.stream().flatMap(answer -> answer.groups().stream()).toList(),
+                answers.stream().anyMatch(PortSessions::incomplete));
         latest.put(dataset, new Asked(System.nanoTime(), all));
         return all;
     }

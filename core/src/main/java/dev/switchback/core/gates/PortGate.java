@@ -1,9 +1,9 @@
 package dev.switchback.core.gates;
 
-import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.protocol.spec.Plan;
@@ -42,7 +42,10 @@ public record PortGate(Dataset dataset, PortSessions sessions) {
     }
 
     /** Also in doubt, since a link that is split takes no SQL for as long as the canary lasts. */
-public boolean keepsLinksWhole() { return dataset.moving() && (!sessions.groups().isEmpty() || (sessions.incomplete() && dataset.shards().size() > 1));
+    public boolean keepsLinksWhole() {
+        return dataset.moving()
+                && (!sessions.groups().isEmpty()
+                        || (sessions.incomplete() && dataset.shards().size() > 1));
     }
 
     /** With {@code whole}, every link is to be cut over. */
@@ -59,22 +62,31 @@ public boolean keepsLinksWhole() { return dataset.moving() && (!sessions.groups(
 
     /** Contract ends the names that have the old store, so it waits for those who use one for more than the dataset. */
     public List<Blocker> againstContract() {
-        return !dataset.isIn(MigrationOrders.Stage.MIRRORING) ? List.of() : sessions.groups().stream()
-                .filter(group -> PortSessions.WRITES_WHAT_STAYS.equals(group.anchor()))
-                .map(group -> Blocker.of(NOT_READY,
-                        group.who() + " writes tables that stay, and contract ends that name",
-                        "connect it to store " + dataset.store().name() + " itself, or under a dataset that stays there"))
-                .distinct().limit(MOST_NAMED).toList();
+        return !dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                ? List.of()
+                : sessions.groups().stream()
+                        .filter(group -> PortSessions.WRITES_WHAT_STAYS.equals(group.anchor()))
+                        .map(group -> Blocker.of(
+                                NOT_READY,
+                                group.who() + " writes tables that stay, and contract ends that name",
+                                "connect it to store " + dataset.store().name()
+                                        + " itself, or under a dataset that stays there"))
+                        .distinct()
+                        .limit(MOST_NAMED)
+                        .toList();
     }
 
     private Stream<String> namesThatContractEnds() {
         return sessions.groups().stream()
-                .filter(group -> dataset.store().name().equals(DatabaseName.parse(group.database()).store()))
+                .filter(group -> dataset.store()
+                        .name()
+                        .equals(DatabaseName.parse(group.database()).store()))
                 .map(group -> "contract ends the name by which " + group.who() + " reaches the SQL port")
-                .distinct().limit(MOST_NAMED);
+                .distinct()
+                .limit(MOST_NAMED);
     }
 
-/** For {@code status}: who would hold up a cutover, and whom a handoff would end. */
+    /** For {@code status}: who would hold up a cutover, and whom a handoff would end. */
     public List<String> notes() {
         Map<String, Integer> anchored = sessions.groups().stream()
                 .filter(group -> group.follows() && group.anchor() != null)
@@ -90,7 +102,8 @@ public boolean keepsLinksWhole() { return dataset.moving() && (!sessions.groups(
         boolean cutOver = dataset.slicesIntendedFor(dataset.running().layoutId()) == dataset.slices();
         return Stream.concat(
                         ending,
-                        cutOver ? namesThatContractEnds().filter(_ -> dataset.moving())
+                        cutOver
+                                ? namesThatContractEnds().filter(_ -> dataset.moving())
                                 : againstCutover(true).stream().map(blocker -> "cutover will be refused: " + blocker))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package dev.switchback.core.rules;
 
-import dev.switchback.core.gates.Gates;
-import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.cluster.Addresses;
 import dev.switchback.core.cluster.Freezes;
 import dev.switchback.core.cluster.Roll;
@@ -13,6 +11,8 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Findings;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
+import dev.switchback.core.gates.Gates;
+import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.gates.RecoveryGate;
 import dev.switchback.core.migration.Amendments;
 import dev.switchback.core.migration.Datasets;
@@ -148,9 +148,12 @@ final class Commands {
             case Command.Rollback rollback -> verbs.rollback(rollback, unseen);
             case Command.Approve approve -> verbs.approve();
             case Command.Contract contract -> {
- draft.state().migrating(contract.migration()).ifPresent(dataset -> Gates.require(new PortGate(dataset, operate.sessions()).againstContract()));
- yield verbs.contract(unseen);
-}
+                draft.state()
+                        .migrating(contract.migration())
+                        .ifPresent(
+                                dataset -> Gates.require(new PortGate(dataset, operate.sessions()).againstContract()));
+                yield verbs.contract(unseen);
+            }
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.AddToken add -> Tokens.add(draft, add);
             case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 public record PortSessions(List<Group> groups, boolean incomplete) {
     public static final String PATH = "/v1/port/sessions";
     /** The anchor of a session that names a move's old store, and has changed rows there since cutover. */
-public static final String WRITES_WHAT_STAYS = "writes of tables that stay";
+    public static final String WRITES_WHAT_STAYS = "writes of tables that stay";
 
-public static final PortSessions NONE = new PortSessions(List.of());
+    public static final PortSessions NONE = new PortSessions(List.of());
 
-    public PortSessions(List<Group> groups) { this(groups, false); }
+    public PortSessions(List<Group> groups) {
+        this(groups, false);
+    }
 
-/** With logins, the router tries each role's password on the move's new store, which may take seconds. */
+    /** With logins, the router tries each role's password on the move's new store, which may take seconds. */
     public static String path(String dataset, boolean withLogins) {
         return PATH + "?dataset=" + dataset + "&logins=" + withLogins;
     }

@@ -1,10 +1,10 @@
 package dev.switchback.router.port;
 
-import dev.switchback.router.sql.Entry;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.router.sql.Destination;
+import dev.switchback.router.sql.Entry;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -27,7 +27,7 @@ final class Destinations {
 
     private final Map<Destination.Server, Map<Integer, Entry.Container>> containers = new ConcurrentHashMap<>();
 
-Destinations(Map<String, String> environment) {
+    Destinations(Map<String, String> environment) {
         this.environment = environment;
     }
 
@@ -58,14 +58,14 @@ Destinations(Map<String, String> environment) {
     }
 
     Map<Integer, Entry.Container> learnContainers(Destination.Server server, Map<Long, String> forms) {
- Map<Integer, Entry.Container> known = containers.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
- forms.forEach((type, form) -> known.put(type.intValue(), Entry.Container.valueOf(form)));
- // A database that is restored at the same address gives the numbers out anew.
- known.keySet().removeIf(type -> !forms.containsKey(Integer.toUnsignedLong(type)));
- return known;
-}
+        Map<Integer, Entry.Container> known = containers.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
+        forms.forEach((type, form) -> known.put(type.intValue(), Entry.Container.valueOf(form)));
+        // A database that is restored at the same address gives the numbers out anew.
+        known.keySet().removeIf(type -> !forms.containsKey(Integer.toUnsignedLong(type)));
+        return known;
+    }
 
-private Map<Integer, String> typesAt(Destination.Server server) {
+    private Map<Integer, String> typesAt(Destination.Server server) {
         return typeNames.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
     }
 

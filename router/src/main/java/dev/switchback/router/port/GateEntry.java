@@ -1,9 +1,9 @@
 package dev.switchback.router.port;
 
-import java.util.Map;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,8 @@ record GateEntry(
         @Nullable LayoutId layout,
         boolean old,
         boolean givesAlibis,
-        boolean tellsCopies, @Nullable Map<Long, String> containers,
+        boolean tellsCopies,
+        @Nullable Map<Long, String> containers,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {
@@ -33,9 +34,12 @@ record GateEntry(
     record LinkState(int link, boolean open, boolean alone, List<Epoch> epochs) {}
 
     /** For a session to keep, since all share those. */
-GateEntry withoutContainers() { return new GateEntry(gate, latch, checksEveryCommit, layout, old, givesAlibis, tellsCopies, null, gaps, passDigest, links); }
+    GateEntry withoutContainers() {
+        return new GateEntry(
+                gate, latch, checksEveryCommit, layout, old, givesAlibis, tellsCopies, null, gaps, passDigest, links);
+    }
 
-boolean moving() {
+    boolean moving() {
         return !links.isEmpty();
     }
 }

@@ -1,9 +1,6 @@
 package dev.switchback.router.port;
 
 import dev.switchback.protocol.Backoff;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import java.time.Duration;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
@@ -14,22 +11,25 @@ import dev.switchback.protocol.data.Verdict;
 import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.SqlRefusal;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One sealed transaction's way to the old store, through an agent. */
 final class Landing implements Entry.Sealed {
     private static final String RETRY = "40001";
-private static final Duration ROOM_WAIT = Duration.ofSeconds(30);
-private static final Executor A_LITTLE_LATER = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+    private static final Duration ROOM_WAIT = Duration.ofSeconds(30);
+    private static final Executor A_LITTLE_LATER = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
-/** An agent has room for only a few of these, even with no other load. */
-private static final int LARGE_CHARS = 1 << 20;
+    /** An agent has room for only a few of these, even with no other load. */
+    private static final int LARGE_CHARS = 1 << 20;
 
     // The columns of the seal's row.
     private static final int LINK = 0;
@@ -104,14 +104,17 @@ private static final int LARGE_CHARS = 1 << 20;
 
     /** An agent that sheds a call has done nothing with it. */
     private CompletableFuture<Verdict> landOnceThereIsRoom(Backoff patience) {
-        return ask(new PortRequest.Land(transaction)).exceptionallyCompose(failure ->
-                failure.getCause() instanceof ProblemException shed && shed.problem().code().equals("overloaded")
-                        && transaction.chars() > LARGE_CHARS && !patience.isOver()
-                ? CompletableFuture.completedFuture(patience).thenComposeAsync(this::landOnceThereIsRoom, A_LITTLE_LATER)
-                : CompletableFuture.failedFuture(failure));
+        return ask(new PortRequest.Land(transaction))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ProblemException shed
+                                && shed.problem().code().equals("overloaded")
+                                && transaction.chars() > LARGE_CHARS
+                                && !patience.isOver()
+                        ? CompletableFuture.completedFuture(patience)
+                                .thenComposeAsync(this::landOnceThereIsRoom, A_LITTLE_LATER)
+                        : CompletableFuture.failedFuture(failure));
     }
 
-private CompletableFuture<Verdict> ask(PortRequest.Question question) {
+    private CompletableFuture<Verdict> ask(PortRequest.Question question) {
         return cluster.ask(new PortRequest(dataset, link, transaction.seal().stamps(), question))
                 .thenApply(reply -> ((DataReply.Decided) reply).verdict());
     }

@@ -25,8 +25,8 @@ final class RoutedEntry implements Entry {
     private final String beforeCommitSql;
     private final String sealSql;
     private final String pass;
-private final boolean keepsToldTypes;
-private final Map<Integer, Container> containers;
+    private final boolean keepsToldTypes;
+    private final Map<Integer, Container> containers;
 
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
@@ -39,10 +39,10 @@ private final Map<Integer, Container> containers;
         this.dataset = dataset;
         this.server = server;
         this.admission = admission.withoutContainers();
-Map<Long, String> forms = admission.containers();
-// Each of the user's types has an array.
-this.keepsToldTypes = forms != null && !forms.isEmpty();
-this.containers = shared.destinations().learnContainers(server, forms == null ? Map.of() : forms);
+        Map<Long, String> forms = admission.containers();
+        // Each of the user's types has an array.
+        this.keepsToldTypes = forms != null && !forms.isEmpty();
+        this.containers = shared.destinations().learnContainers(server, forms == null ? Map.of() : forms);
         this.mirrored = mirrored;
         this.shared = shared;
         StoreCalls calls = new StoreCalls(dataset);
@@ -60,13 +60,23 @@ this.containers = shared.destinations().learnContainers(server, forms == null ? 
         return mirrored.isEmpty() ? Mode.ALONE : admission.old() ? Mode.OLD : Mode.NEW;
     }
 
-    @Override public boolean isLeftBehind() { return mode() == Mode.OLD && mirrored.stream().noneMatch(GateEntry.LinkState::open); }
+    @Override
+    public boolean isLeftBehind() {
+        return mode() == Mode.OLD && mirrored.stream().noneMatch(GateEntry.LinkState::open);
+    }
 
-@Override public @Nullable Container containerOf(int type) { return containers.get(type); }
+    @Override
+    public @Nullable Container containerOf(int type) {
+        return containers.get(type);
+    }
 
-@Override public @Nullable String toldTypesSql() { return keepsToldTypes ? new StoreCalls(dataset).toldTypes() : null; }
+    @Override
+    public @Nullable String toldTypesSql() {
+        return keepsToldTypes ? new StoreCalls(dataset).toldTypes() : null;
+    }
 
-@Override public String gate() {
+    @Override
+    public String gate() {
         return admission.gate();
     }
 

@@ -30,9 +30,11 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("copies_read(ARRAY['" + String.join("', '", datasets) + "'])");
     }
 
-    String toldTypes() { return "SELECT " + function("told_types($1)"); }
+    String toldTypes() {
+        return "SELECT " + function("told_types($1)");
+    }
 
-String beforeCommit() {
+    String beforeCommit() {
         return "SELECT " + function("before_commit()");
     }
 

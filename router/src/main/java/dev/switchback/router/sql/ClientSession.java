@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import dev.switchback.protocol.routing.PortSessions;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.Diagnostic;
@@ -8,6 +7,7 @@ import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
+import dev.switchback.protocol.routing.PortSessions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -46,7 +46,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final Carried carried;
     private final TypeNumbers types = new TypeNumbers();
     private final ProgramTypes programTypes;
-private final ClientMessages inbox;
+    private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
     private final ServerSeat seat;
@@ -75,10 +75,12 @@ private final ClientMessages inbox;
         this.prepared = new Prepared(this::cutter, clues, types);
         this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
         this.carried = new Carried(clues, prepared, types.unlisted());
-        this.programTypes = new ProgramTypes(() -> sessions.toldTypes(database.dataset(), credentials.user()), types, credentials);
-StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
+        this.programTypes =
+                new ProgramTypes(() -> sessions.toldTypes(database.dataset(), credentials.user()), types, credentials);
+        StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
-        SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, programTypes, sessions.metrics());
+        SessionParts parts =
+                new SessionParts(seat, inbox, replies, prepared, carried, types, programTypes, sessions.metrics());
         this.conversation = new Conversation(loop, parts, client::isWritable, this::close);
         this.ownBytes = OWN_BYTES + (client.pipeline().get(SslHandler.class) == null ? 0 : TLS_BYTES);
     }
@@ -174,8 +176,10 @@ StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credential
     private void keepStateKnown() {
         Upstream server = seat.server();
         Entry entry = seat.entry();
-if (server != null && entry != null && programTypes.hasNews()) { programTypes.agreeWith(server, entry); }
-String anchor = carried.anchorUnasked();
+        if (server != null && entry != null && programTypes.hasNews()) {
+            programTypes.agreeWith(server, entry);
+        }
+        String anchor = carried.anchorUnasked();
         if (server == null && anchor != null) {
             // A listener or a lock's holder would not otherwise learn that its server is gone.
             close(PortErrors.cannotFollow(anchor));
@@ -189,9 +193,13 @@ String anchor = carried.anchorUnasked();
         return conversation.isBetweenRequests() && conversation.transactions().current() == null;
     }
 
-    @Override public void entered(Upstream server, Entry entry) { programTypes.agreeWith(server, entry); }
+    @Override
+    public void entered(Upstream server, Entry entry) {
+        programTypes.agreeWith(server, entry);
+    }
 
-@Override public void replied(Part reply) {
+    @Override
+    public void replied(Part reply) {
         conversation.replied(reply);
     }
 

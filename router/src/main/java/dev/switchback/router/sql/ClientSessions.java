@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.List;
 import dev.switchback.pgwire.ClientLogin;
 import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.SqlState;
@@ -9,6 +8,7 @@ import dev.switchback.pgwire.WireException;
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ final class ClientSessions implements ClientLogin.Host {
     private final Endpoints endpoints = new Endpoints();
     private final Map<Long, ClientSession> open = new ConcurrentHashMap<>();
     private final Map<List<String>, ToldTypes> toldTypes = new ConcurrentHashMap<>();
-private volatile boolean stopping;
+    private volatile boolean stopping;
 
     ClientSessions(Databases databases, Map<String, String> passwords, Room room, Roster roster, SqlMetrics metrics) {
         this.databases = databases;
@@ -58,9 +58,11 @@ private volatile boolean stopping;
         return endpoints;
     }
 
-    ToldTypes toldTypes(String dataset, String role) { return toldTypes.computeIfAbsent(List.of(dataset, role), _ -> new ToldTypes()); }
+    ToldTypes toldTypes(String dataset, String role) {
+        return toldTypes.computeIfAbsent(List.of(dataset, role), _ -> new ToldTypes());
+    }
 
-Collection<ClientSession> all() {
+    Collection<ClientSession> all() {
         return open.values();
     }
 

@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.regex.Pattern;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Frontend;
@@ -12,19 +11,20 @@ import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a client's messages and passes on the server's replies, one request at a time: a simple query, or all up to a Sync. */
 final class Conversation implements Transactions.Host {
     private static final Pattern CHANGED_ROWS = Pattern.compile("(?:INSERT 0|UPDATE|DELETE|MERGE) [1-9]\\d*");
 
-private final ServerSeat seat;
+    private final ServerSeat seat;
     private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
     private final Carried carried;
     private final TypeNumbers types;
-private final ProgramTypes programTypes;
+    private final ProgramTypes programTypes;
     private final SqlMetrics metrics;
     private final Transactions transactions;
     private final StandIn standIn;
@@ -41,8 +41,8 @@ private final ProgramTypes programTypes;
     private boolean copying;
     private boolean forwardsRest;
     private boolean midResult;
-private @Nullable NumbersInValues renumbering;
-private volatile boolean writesWhatStays;
+    private @Nullable NumbersInValues renumbering;
+    private volatile boolean writesWhatStays;
 
     Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
         this.seat = parts.seat();
@@ -51,7 +51,7 @@ private volatile boolean writesWhatStays;
         this.prepared = parts.prepared();
         this.carried = parts.carried();
         this.types = parts.types();
-this.programTypes = parts.programTypes();
+        this.programTypes = parts.programTypes();
         this.metrics = parts.metrics();
         this.transactions = new Transactions(loop, parts, this);
         this.standIn = new StandIn(transactions, prepared, replies);
@@ -64,9 +64,11 @@ this.programTypes = parts.programTypes();
     }
 
     /** Any thread may ask. */
-boolean writesWhatStays() { return writesWhatStays; }
+    boolean writesWhatStays() {
+        return writesWhatStays;
+    }
 
-/** Whether the client has been told that it may send, and has sent nothing since. */
+    /** Whether the client has been told that it may send, and has sent nothing since. */
     boolean isBetweenRequests() {
         return !midRequest;
     }
@@ -83,7 +85,8 @@ boolean writesWhatStays() { return writesWhatStays; }
 
     @Override
     public void forgetReplies() {
-        copying = false; endResult();
+        copying = false;
+        endResult();
     }
 
     @Override
@@ -280,7 +283,7 @@ boolean writesWhatStays() { return writesWhatStays; }
             accept(message, true);
             keepText(message, statement, transaction);
             watchForTypeNumbers(message, server);
-prepared.forward(message, statement, transaction);
+            prepared.forward(message, statement, transaction);
             if (runs) {
                 sent(message, statement, transaction);
             }
@@ -306,16 +309,23 @@ prepared.forward(message, statement, transaction);
     }
 
     private void watchForTypeNumbers(Message message, Upstream server) {
-  if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
-    programTypes.watch(message, prepared.textOf(message), server);
-  } else if (message.type() == Frontend.EXECUTE && prepared.renumberingOf(message) instanceof NumbersInValues ofRows) {
-    server.inTurn(() -> renumbering = ofRows, null);
-  }
-}
+        if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
+            programTypes.watch(message, prepared.textOf(message), server);
+        } else if (message.type() == Frontend.EXECUTE) {
+            NumbersInValues ofRows = prepared.renumberingOf(message);
+            if (ofRows != null) {
+                server.inTurn(() -> renumbering = ofRows, null);
+            }
+        }
+    }
 
-private void endResult() { midResult = false; renumbering = null; programTypes.endResult(); }
+    private void endResult() {
+        midResult = false;
+        renumbering = null;
+        programTypes.endResult();
+    }
 
-private void keepText(Message message, Statement statement, Transaction transaction) {
+    private void keepText(Message message, Statement statement, Transaction transaction) {
         if (transaction.texts == null) {
             return;
         }
@@ -356,7 +366,8 @@ private void keepText(Message message, Statement statement, Transaction transact
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
-        transaction.hasSnapshot |= kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
+        transaction.hasSnapshot |=
+                kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();
@@ -393,7 +404,9 @@ private void keepText(Message message, Statement statement, Transaction transact
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
-if (renumbering != null && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast()) { renumbering.change(reply.body()); }
+                if (renumbering != null && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast()) {
+                    renumbering.change(reply.body());
+                }
             }
             case Backend.COMMAND_COMPLETE, Backend.PORTAL_SUSPENDED -> completed(reply, transaction);
             case Backend.COPY_IN -> copying = eager = true;
@@ -404,8 +417,12 @@ if (renumbering != null && reply.type() == Backend.DATA_ROW && reply.isFirst() &
 
     private void completed(Part reply, @Nullable Transaction transaction) {
         String tag = reply.type() == Backend.COMMAND_COMPLETE ? Wire.readText(reply.body()) : "";
-        if (transaction != null && transaction.entry.isLeftBehind() && CHANGED_ROWS.matcher(tag).matches()) { writesWhatStays = true; }
-if (tag.equals("DISCARD ALL")) {
+        if (transaction != null
+                && transaction.entry.isLeftBehind()
+                && CHANGED_ROWS.matcher(tag).matches()) {
+            writesWhatStays = true;
+        }
+        if (tag.equals("DISCARD ALL")) {
             carried.clues().noteAllDiscarded();
         }
         if (transaction != null && !midResult && transaction.hasRun) {
@@ -414,11 +431,15 @@ if (tag.equals("DISCARD ALL")) {
                 transaction.clearance.noteResult();
             } else {
                 transaction.clearance.noteCount();
-            } } endResult(); }
+            }
+        }
+        endResult();
+    }
 
     /** An error of the client's statement. */
     void failed(Diagnostic error) {
-        copying = false; endResult();
+        copying = false;
+        endResult();
         if (!transactions.takes(error)) {
             Transaction transaction = transactions.current();
             if (transaction != null && transaction.hasRun) {

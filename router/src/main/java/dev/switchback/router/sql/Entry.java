@@ -27,18 +27,23 @@ public interface Entry {
     Mode mode();
 
     /** It names a move's old store, which no longer has the authority. So whatever it can still write stays behind. */
-boolean isLeftBehind();
+    boolean isLeftBehind();
 
-/** How a value holds other types' numbers in its binary form. */
-enum Container { ARRAY, COMPOSITE }
+    /** How a value holds other types' numbers in its binary form. */
+    enum Container {
+        ARRAY,
+        COMPOSITE
+    }
 
-/** Null for any other of this store's types. */
-@Nullable Container containerOf(int type);
+    /** Null for any other of this store's types. */
+    @Nullable
+    Container containerOf(int type);
 
-/** Between transactions: takes what {@link ToldTypes} knows of the session's role, and gives what the store does. Null if it keeps none. */
-@Nullable String toldTypesSql();
+    /** Between transactions: takes what {@link ToldTypes} knows of the session's role, and gives what the store does. Null if it keeps none. */
+    @Nullable
+    String toldTypesSql();
 
-/** The view that each transaction locks first, qualified and quoted. */
+    /** The view that each transaction locks first, qualified and quoted. */
     String gate();
 
     /** In a move, the constraint that each transaction then names, which is gone once the store's answer has changed. */

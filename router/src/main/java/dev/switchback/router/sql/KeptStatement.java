@@ -57,14 +57,16 @@ final class KeptStatement {
     }
 
     /** In the present server's numbers, or none if the client has those too. */
-List<Integer> renumberedParameterTypes(TypeNumbers types) {
-  boolean hasTravelled = shape != null && shape.hasTypesFromElsewhere(types.names());
-  if (!hasTravelled && !types.showsOtherNumbers()) { return List.of(); }
-  List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();
-  return shape == null ? declared : shape.parameterTypesAt(types.names(), declared);
-}
+    List<Integer> renumberedParameterTypes(TypeNumbers types) {
+        boolean hasTravelled = shape != null && shape.hasTypesFromElsewhere(types.names());
+        if (!hasTravelled && !types.showsOtherNumbers()) {
+            return List.of();
+        }
+        List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();
+        return shape == null ? declared : shape.parameterTypesAt(types.names(), declared);
+    }
 
-long heldBytes() {
+    long heldBytes() {
         long copies = origin == null && statement.prepares() == null ? 1 : 2;
         return OWN_BYTES
                 + name.length()

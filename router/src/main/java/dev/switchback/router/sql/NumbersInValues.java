@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param containers by their place among a message's values
  */
-record NumbersInValues(Map<Integer, Entry.Container> containers, Entry entry, IntUnaryOperator renumber, boolean isToServer) {
+record NumbersInValues(
+        Map<Integer, Entry.Container> containers, Entry entry, IntUnaryOperator renumber, boolean isToServer) {
     private static final int DEEPEST = 32;
 
     /** Gives a Bind with the present server's numbers. The client's own is left as it is. */
@@ -29,7 +30,8 @@ record NumbersInValues(Map<Integer, Entry.Container> containers, Entry entry, In
             return bind;
         }
         byte[] changed = bind.clone();
-        new NumbersInValues(containers, entry, types::toServer, true).change(Unpooled.wrappedBuffer(changed).skipBytes(body.readerIndex()));
+        new NumbersInValues(containers, entry, types::toServer, true)
+                .change(Unpooled.wrappedBuffer(changed).skipBytes(body.readerIndex()));
         return changed;
     }
 
@@ -42,7 +44,9 @@ record NumbersInValues(Map<Integer, Entry.Container> containers, Entry entry, In
         }
         Map<Integer, String> present = types.names();
         Map<Integer, Entry.Container> containers = inBinary(described.columnTypesAt(present), body, entry);
-        return containers.isEmpty() ? null : new NumbersInValues(containers, entry, type -> described.ownNumberOf(present, type), false);
+        return containers.isEmpty()
+                ? null
+                : new NumbersInValues(containers, entry, type -> described.ownNumberOf(present, type), false);
     }
 
     private static ByteBuf formatsOf(byte[] bind) {
@@ -50,7 +54,8 @@ record NumbersInValues(Map<Integer, Entry.Container> containers, Entry entry, In
     }
 
     /** Reads a list of formats, in which a single one stands for all. */
-    private static Map<Integer, Entry.Container> inBinary(Map<Integer, Integer> typesByPlace, ByteBuf formats, Entry entry) {
+    private static Map<Integer, Entry.Container> inBinary(
+            Map<Integer, Integer> typesByPlace, ByteBuf formats, Entry entry) {
         int count = Wire.readCount(formats);
         BitSet binary = new BitSet();
         for (int at = 0; at < count; at++) {

@@ -1,7 +1,7 @@
 package dev.switchback.router.sql;
 
-import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Statement.Kind;
 import java.util.function.Consumer;
 
@@ -11,10 +11,11 @@ import java.util.function.Consumer;
  */
 final class Opening {
     private static final String HOLDS_ADVISORY_LOCK = SqlFile.named("holds_advisory_lock.sql");
-private static final Diagnostic LOCK_LEFT_BEHIND = PortErrors.of(SqlState.SERIALIZATION_FAILURE,
-    "other sessions may have gone on to another store, where an advisory lock of this one's holds nobody up; try it again");
+    private static final Diagnostic LOCK_LEFT_BEHIND = PortErrors.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "other sessions may have gone on to another store, where an advisory lock of this one's holds nobody up; try it again");
 
-private Opening() {}
+    private Opening() {}
 
     /** In a transaction of its own, so that the client's takes its snapshot later, and holds up no step meanwhile. */
     static void outwaitOrphans(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
@@ -40,7 +41,7 @@ private Opening() {}
             server.run("SAVEPOINT switchback").onFailure(failed);
         }
         takeGate(server, entry, failed);
-transaction.hasLetGo = letsGo;
+        transaction.hasLetGo = letsGo;
         if (entry.mode() == Entry.Mode.NEW) {
             server.run("SET LOCAL switchback.at_gate = on").onFailure(failed);
         }
@@ -78,7 +79,11 @@ transaction.hasLetGo = letsGo;
             } else {
                 takeGate(server, transaction.entry, _ -> {});
                 server.whenQuiet(() -> {
-                    if (server.hasFailed()) { refused.accept(LOCK_LEFT_BEHIND); } else { then.run(); }
+                    if (server.hasFailed()) {
+                        refused.accept(LOCK_LEFT_BEHIND);
+                    } else {
+                        then.run();
+                    }
                 });
             }
         });

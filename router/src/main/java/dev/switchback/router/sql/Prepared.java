@@ -32,7 +32,7 @@ final class Prepared {
     private final Map<String, KeptStatement> statements = new HashMap<>(2);
     private final Map<String, Statement> portals = new HashMap<>(2);
     private final Map<String, NumbersInValues> renumberedPortals = new HashMap<>(0);
-private final LiteralSettings literalSettings = new LiteralSettings();
+    private final LiteralSettings literalSettings = new LiteralSettings();
     /** Those whose Parse is about to be sent again. The client may have their descriptions already. */
     private final Map<String, KeptStatement> rewound = new HashMap<>(0);
 
@@ -205,28 +205,29 @@ private final LiteralSettings literalSettings = new LiteralSettings();
     }
 
     private byte[] renumbered(Message bind, KeptStatement bound, Entry entry) {
-  byte[] bytes = bound.lookup.toServer(bind, types);
-  Shape shape = bound.shape;
-  String portal = Wire.readText(bind.body());
-  renumberedPortals.remove(portal);
-  List<Integer> parameterTypes = bind.isWhole() ? bound.renumberedParameterTypes(types) : List.of();
-  try {
-    if (bind.isWhole() && shape != null && shape.hasTypesFromElsewhere(types.names())) {
-      renumberedPortals.computeIfAbsent(portal, _ -> NumbersInValues.toClient(bytes, shape, entry, types));
+        byte[] bytes = bound.lookup.toServer(bind, types);
+        Shape shape = bound.shape;
+        String portal = Wire.readText(bind.body());
+        renumberedPortals.remove(portal);
+        List<Integer> parameterTypes = bind.isWhole() ? bound.renumberedParameterTypes(types) : List.of();
+        try {
+            if (bind.isWhole() && shape != null && shape.hasTypesFromElsewhere(types.names())) {
+                renumberedPortals.computeIfAbsent(portal, _ -> NumbersInValues.toClient(bytes, shape, entry, types));
+            }
+            return parameterTypes.isEmpty() ? bytes : NumbersInValues.toServer(bytes, parameterTypes, entry, types);
+        } catch (IndexOutOfBoundsException malformed) {
+            // The server says what is wrong with it.
+            return bytes;
+        }
     }
-    return parameterTypes.isEmpty() ? bytes : NumbersInValues.toServer(bytes, parameterTypes, entry, types);
-  } catch (IndexOutOfBoundsException malformed) {
-    // The server says what is wrong with it.
-    return bytes;
-  }
-}
 
-/** How the rows of this Execute must be changed, if they must. */
-@Nullable NumbersInValues renumberingOf(Message execute) {
-  return renumberedPortals.isEmpty() ? null : renumberedPortals.get(Wire.readText(execute.body()));
-}
+    /** How the rows of this Execute must be changed, if they must. */
+    @Nullable
+    NumbersInValues renumberingOf(Message execute) {
+        return renumberedPortals.isEmpty() ? null : renumberedPortals.get(Wire.readText(execute.body()));
+    }
 
-/** One that is only going to be dropped need not be valid any more. */
+    /** One that is only going to be dropped need not be valid any more. */
     private void standInFor(String name, Upstream server) {
         KeptStatement kept = statements.get(name);
         if (!name.isEmpty() && kept != null && !kept.isOnServer) {
@@ -397,7 +398,7 @@ private final LiteralSettings literalSettings = new LiteralSettings();
     void noteNoTransaction() {
         rewound.clear();
         portals.clear();
-renumberedPortals.clear();
+        renumberedPortals.clear();
         portalBytes = 0;
     }
 

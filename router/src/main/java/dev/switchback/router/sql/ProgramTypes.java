@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.switchback.pgwire.Backend;
@@ -13,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +30,12 @@ final class ProgramTypes {
             "(?is)from\\s+(?:pg_catalog\\.)?pg_type\\b.*\\bwhere\\b.*(?:\\btypname\\s*=|\\boid\\s*=\\s*(?:to_regtype|\\S+::regtype))");
 
     /** Its answer has numbers that cannot be told from others. */
-    private static final Pattern OTHER_CATALOG = Pattern.compile("(?i)\\bpg_(?!type\\b|namespace\\b|catalog\\b)|typelem|typbasetype");
+    private static final Pattern OTHER_CATALOG =
+            Pattern.compile("(?i)\\bpg_(?!type\\b|namespace\\b|catalog\\b)|typelem|typbasetype");
 
     /** Asked only after the login, so that a stranger leaves nothing behind. */
-private final Supplier<ToldTypes> told;
+    private final Supplier<ToldTypes> told;
+
     private final TypeNumbers types;
 
     /** Drivers differ in which parameters they log in with. */
@@ -46,7 +48,8 @@ private final Supplier<ToldTypes> told;
     ProgramTypes(Supplier<ToldTypes> told, TypeNumbers types, Credentials login) {
         this.told = told;
         this.types = types;
-        this.program = Integer.toHexString((login.database() + new TreeSet<>(login.parameters().keySet())).hashCode());
+        this.program = Integer.toHexString(
+                (login.database() + new TreeSet<>(login.parameters().keySet())).hashCode());
     }
 
     boolean hasNews() {
@@ -78,10 +81,14 @@ private final Supplier<ToldTypes> told;
      * Django's, for hstore. So it is left with the store's own numbers for all else.
      */
     void watch(Message message, @Nullable CharSequence sql, Upstream server) {
-        if (sql == null || message.bytes().length > LONGEST_BYTES || sql.length() > LONGEST_BYTES || !sql.toString().contains("typarray")) {
+        if (sql == null
+                || message.bytes().length > LONGEST_BYTES
+                || sql.length() > LONGEST_BYTES
+                || !sql.toString().contains("typarray")) {
             return;
         }
-        if (BY_NAME.matcher(sql).find() && !OTHER_CATALOG.matcher(sql).find()
+        if (BY_NAME.matcher(sql).find()
+                && !OTHER_CATALOG.matcher(sql).find()
                 && (message.type() == Frontend.QUERY || new String(message.bytes(), ISO_8859_1).contains("hstore"))) {
             server.inTurn(() -> isAsking = true, null);
         }
@@ -96,7 +103,8 @@ private final Supplier<ToldTypes> told;
         if (isAsking && reply.type() == Backend.ROW_DESCRIPTION) {
             findNumberColumns(reply.body());
         }
-        boolean hasNumbers = !numberColumns.isEmpty() && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast();
+        boolean hasNumbers =
+                !numberColumns.isEmpty() && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast();
         return hasNumbers ? withToldNumbers(Backend.readValues(reply.body())) : reply;
     }
 
@@ -105,7 +113,8 @@ private final Supplier<ToldTypes> told;
         for (int at = 0; at < count; at++) {
             int table = Wire.skipText(description).readInt();
             int column = description.readShort();
-            boolean isText = description.skipBytes(BYTES_AFTER_ORIGIN - Short.BYTES).readShort() == 0;
+            boolean isText =
+                    description.skipBytes(BYTES_AFTER_ORIGIN - Short.BYTES).readShort() == 0;
             numberColumns.set(at, isText && table == CATALOG && (column == OWN_NUMBER || column == ARRAYS_NUMBER));
         }
     }
@@ -117,7 +126,9 @@ private final Supplier<ToldTypes> told;
             if (value == null) {
                 row.writeInt(-1);
             } else {
-                byte[] shown = numberColumns.get(at) ? tell(new String(value, ISO_8859_1)).getBytes(ISO_8859_1) : value;
+                byte[] shown = numberColumns.get(at)
+                        ? tell(new String(value, ISO_8859_1)).getBytes(ISO_8859_1)
+                        : value;
                 row.writeInt(shown.length).writeBytes(shown);
             }
         }

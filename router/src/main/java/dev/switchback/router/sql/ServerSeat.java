@@ -21,8 +21,9 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     interface Host extends Upstream.Listener {
         void close(Diagnostic why);
 
-/** Before anything of the client's is sent there. */
-void entered(Upstream server, Entry entry); }
+        /** Before anything of the client's is sent there. */
+        void entered(Upstream server, Entry entry);
+    }
 
     private record Waiter(Runnable found, Consumer<Diagnostic> notFound) {}
 
@@ -262,7 +263,9 @@ void entered(Upstream server, Entry entry); }
         found.server().setServing(true);
         entry = found.entry();
         types.arrive(found.store());
-if (entry != null) { host.entered(found.server(), entry); }
+        if (entry != null) {
+            host.entered(found.server(), entry);
+        }
         Waiter waiting = waiter;
         waiter = null;
         if (waiting != null) {

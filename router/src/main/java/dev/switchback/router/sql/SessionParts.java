@@ -7,5 +7,6 @@ record SessionParts(
         Replies replies,
         Prepared prepared,
         Carried carried,
-        TypeNumbers types, ProgramTypes programTypes,
+        TypeNumbers types,
+        ProgramTypes programTypes,
         SqlMetrics metrics) {}

@@ -1,7 +1,5 @@
 package dev.switchback.router.sql;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.Wire;
@@ -11,10 +9,12 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a prepared statement takes and gives, as one server described it. */
 final class Shape {
@@ -32,7 +32,7 @@ final class Shape {
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
     private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
-private byte[] columnsDigest = {};
+    private byte[] columnsDigest = {};
 
     Shape(Map<Integer, String> typeNames) {
         this.typeNames = typeNames;
@@ -50,7 +50,9 @@ private byte[] columnsDigest = {};
     }
 
     private void takeColumns(ByteBuf body) {
-        MessageDigest digest = newDigest(); int count = Wire.readCount(body); for (int place = 0; place < count; place++) {
+        MessageDigest digest = newDigest();
+        int count = Wire.readCount(body);
+        for (int place = 0; place < count; place++) {
             int start = body.readerIndex();
             digest.update(body.nioBuffer(start, Wire.skipText(body).readerIndex() - start));
             int type = body.skipBytes(ORIGIN_BYTES).readInt();
@@ -59,7 +61,7 @@ private byte[] columnsDigest = {};
             boolean isUsers = TypeNumbers.isUsers(type);
             if (isUsers) {
                 usersColumnTypes.add(type);
-usersColumnPlaces.add(place);
+                usersColumnPlaces.add(place);
             }
             digest.update(ByteBuffer.allocate(2 * Integer.BYTES)
                     .putInt(isUsers ? 0 : type)
@@ -90,25 +92,30 @@ usersColumnPlaces.add(place);
     }
 
     /** Whether it has any of the user's types, under another store's numbers. */
-boolean hasTypesFromElsewhere(Map<Integer, String> namesHere) {
-  return Stream.concat(parameterTypes.stream(), usersColumnTypes.stream()).anyMatch(TypeNumbers::isUsers) && !typeNames.equals(namesHere);
-}
+    boolean hasTypesFromElsewhere(Map<Integer, String> namesHere) {
+        return Stream.concat(parameterTypes.stream(), usersColumnTypes.stream()).anyMatch(TypeNumbers::isUsers)
+                && !typeNames.equals(namesHere);
+    }
 
-/** The user's types among its columns, by their places, in another server's numbers. */
-Map<Integer, Integer> columnTypesAt(Map<Integer, String> namesThere) {
-  Map<Integer, Integer> there = new HashMap<>();
-  for (int at = 0; at < usersColumnTypes.size(); at++) {
-    there.put(usersColumnPlaces.get(at), numberAt(namesThere, usersColumnTypes.get(at)).orElse(0));
-  }
-  return there;
-}
+    /** The user's types among its columns, by their places, in another server's numbers. */
+    Map<Integer, Integer> columnTypesAt(Map<Integer, String> namesThere) {
+        Map<Integer, Integer> there = new HashMap<>();
+        for (int at = 0; at < usersColumnTypes.size(); at++) {
+            there.put(
+                    usersColumnPlaces.get(at),
+                    numberAt(namesThere, usersColumnTypes.get(at)).orElse(0));
+        }
+        return there;
+    }
 
-int ownNumberOf(Map<Integer, String> namesThere, int type) {
-  return Optional.ofNullable(namesThere.get(type))
-     .filter(name -> !name.equals(typeNames.get(type))).flatMap(name -> TypeNumbers.numberIn(typeNames, name)).orElse(type);
-}
+    int ownNumberOf(Map<Integer, String> namesThere, int type) {
+        return Optional.ofNullable(namesThere.get(type))
+                .filter(name -> !name.equals(typeNames.get(type)))
+                .flatMap(name -> TypeNumbers.numberIn(typeNames, name))
+                .orElse(type);
+    }
 
-private Optional<Integer> numberAt(Map<Integer, String> namesThere, int type) {
+    private Optional<Integer> numberAt(Map<Integer, String> namesThere, int type) {
         if (!TypeNumbers.isUsers(type)) {
             return Optional.of(type);
         }

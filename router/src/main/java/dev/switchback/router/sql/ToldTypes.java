@@ -40,14 +40,17 @@ final class ToldTypes {
 
     String forStore() {
         return Json.text(numbers.entrySet().stream()
-                .map(each -> new Row(each.getKey().program(), HexFormat.of().formatHex(each.getKey().typeName().getBytes(UTF_8)),
+                .map(each -> new Row(
+                        each.getKey().program(),
+                        HexFormat.of().formatHex(each.getKey().typeName().getBytes(UTF_8)),
                         Integer.toUnsignedLong(each.getValue())))
                 .toList());
     }
 
     void takeFromStore(String rows) {
         for (Row row : Json.read(rows, Row[].class)) {
-            numbers.put(new Key(row.program(), new String(HexFormat.of().parseHex(row.typeName()), UTF_8)), (int) row.number());
+            numbers.put(new Key(row.program(), new String(HexFormat.of().parseHex(row.typeName()), UTF_8)), (int)
+                    row.number());
         }
     }
 }

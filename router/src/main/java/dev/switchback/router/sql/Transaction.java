@@ -53,8 +53,8 @@ final class Transaction {
 
     boolean hasRun;
 
-/** It is a report, which has given the gate up. */
-boolean hasLetGo;
+    /** It is a report, which has given the gate up. */
+    boolean hasLetGo;
 
     /** See {@link OtherCopies}. */
     boolean hasUncheckedReads;

@@ -340,7 +340,12 @@ final class Transactions {
             Runnable clear = () -> awaitClearance(transaction, then);
             if (transaction.hasSnapshot) {
                 Consumer<Diagnostic> refused = refusal -> withdraw(transaction, refusal, then);
-OtherCopies.check(transaction, replies, () -> Opening.guardAdvisoryLocks(transaction, clear, refused), clear, refused);
+                OtherCopies.check(
+                        transaction,
+                        replies,
+                        () -> Opening.guardAdvisoryLocks(transaction, clear, refused),
+                        clear,
+                        refused);
             } else {
                 clear.run();
             }

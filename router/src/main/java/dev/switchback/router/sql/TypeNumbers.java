@@ -41,7 +41,7 @@ final class TypeNumbers {
     private final Set<String> namesLookedUp = new HashSet<>(2);
     private final UnlistedTypes unlisted = new UnlistedTypes();
     private boolean keepsOtherNumbers;
-private Destination.@Nullable Server server;
+    private Destination.@Nullable Server server;
     private Map<Integer, String> present = Map.of();
 
     void arrive(Destination store) {
@@ -51,16 +51,18 @@ private Destination.@Nullable Server server;
     }
 
     /** The session's program knows the type by this number, unless the session has heard otherwise. */
-void keep(String name, int number) {
-  if (!firstMet.containsKey(name) && known.putIfAbsent(number, name) == null) {
-    firstMet.put(name, new Met(number, null));
-    keepsOtherNumbers |= !name.equals(present.get(number));
-  }
-}
+    void keep(String name, int number) {
+        if (!firstMet.containsKey(name) && known.putIfAbsent(number, name) == null) {
+            firstMet.put(name, new Met(number, null));
+            keepsOtherNumbers |= !name.equals(present.get(number));
+        }
+    }
 
-boolean showsOtherNumbers() { return keepsOtherNumbers || (visited.size() > 1 && !known.isEmpty()); }
+    boolean showsOtherNumbers() {
+        return keepsOtherNumbers || (visited.size() > 1 && !known.isEmpty());
+    }
 
-UnlistedTypes unlisted() {
+    UnlistedTypes unlisted() {
         return unlisted;
     }
 
@@ -163,9 +165,15 @@ UnlistedTypes unlisted() {
         return shown;
     }
 
-    private int freeStandIn() { int number = FIRST_STAND_IN + known.size(); while (known.containsKey(number)) { number++; } return number; }
+    private int freeStandIn() {
+        int number = FIRST_STAND_IN + known.size();
+        while (known.containsKey(number)) {
+            number++;
+        }
+        return number;
+    }
 
-static boolean isUsers(int oid) {
+    static boolean isUsers(int oid) {
         return Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0;
     }
 }

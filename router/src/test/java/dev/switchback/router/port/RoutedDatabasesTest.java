@@ -200,24 +200,31 @@ class RoutedDatabasesTest {
     }
 
     @Test
-void aLargeOneWaitsForRoomAtItsAgent() {
-    Landing landing = Landing.of(cluster, "orders", Stream.of("0", "3", "77", "5,0", null, "x".repeat(1 << 20))
-        .map(text -> text == null ? null : text.getBytes(StandardCharsets.US_ASCII)).toList());
+    void aLargeOneWaitsForRoomAtItsAgent() {
+        Landing landing = Landing.of(
+                cluster,
+                "orders",
+                Stream.of("0", "3", "77", "5,0", null, "x".repeat(1 << 20))
+                        .map(text -> text == null ? null : text.getBytes(StandardCharsets.US_ASCII))
+                        .toList());
 
-    var verdict = landing.land();
-    cluster.fail(503, "overloaded");
+        var verdict = landing.land();
+        cluster.fail(503, "overloaded");
 
-    assertThat(verdict).isNotDone();
-}
+        assertThat(verdict).isNotDone();
+    }
 
-private Entry enter(String name, boolean old, boolean... open) {
+    private Entry enter(String name, boolean old, boolean... open) {
         Database database = databases.named(name);
         GateEntry admission = new GateEntry(
                 "gate",
                 null,
                 false,
                 old ? OLD : NEW,
-                old, true, true, Map.of(),
+                old,
+                true,
+                true,
+                Map.of(),
                 0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length)

@@ -1,12 +1,12 @@
 package dev.switchback.router.sql;
 
-import dev.switchback.protocol.routing.PortSessions;
 import static dev.switchback.router.sql.RawClient.SYNC;
 import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.routing.PortSessions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an application or an operator does with no fault, and the port must not get in the way of. */
 class OrdinaryWorkTest extends PortFixture {
-private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
+    private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
+
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");
@@ -83,7 +84,8 @@ private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, REA
         try (RawClient client = client()) {
             List.of(form.formatted(REPORT).split(";", -1)).forEach(client::ask);
 
-            assertThatThrownBy(() -> store.execute("BEGIN; LOCK gate_2.gate IN SHARE MODE NOWAIT")).hasMessageContaining("could not obtain lock");
+            assertThatThrownBy(() -> store.execute("BEGIN; LOCK gate_2.gate IN SHARE MODE NOWAIT"))
+                    .hasMessageContaining("could not obtain lock");
         }
     }
 
@@ -99,19 +101,20 @@ private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, REA
         }
     }
 
-@Test
-void aSessionThatWritesInAStoreWithNoAuthorityIsMadeKnownToContract() {
-    store.turn("OLD");
-    router.leftBehind = true;
-    try (RawClient client = client()) {
-        client.ask("TABLE notes; DELETE FROM late");
-        assertThat(port.sessions().getFirst().anchor()).isNull();
-        client.ask("INSERT INTO late VALUES (1)");
-        assertThat(port.sessions().getFirst().anchor()).isEqualTo(PortSessions.WRITES_WHAT_STAYS);
+    @Test
+    void aSessionThatWritesInAStoreWithNoAuthorityIsMadeKnownToContract() {
+        store.turn("OLD");
+        router.leftBehind = true;
+        try (RawClient client = client()) {
+            client.ask("TABLE notes; DELETE FROM late");
+            assertThat(port.sessions().getFirst().anchor()).isNull();
+            client.ask("INSERT INTO late VALUES (1)");
+            assertThat(port.sessions().getFirst().anchor()).isEqualTo(PortSessions.WRITES_WHAT_STAYS);
+        }
     }
-}
 
-@Test void aProcedureMayCommitAsOftenAsItLikes() {
+    @Test
+    void aProcedureMayCommitAsOftenAsItLikes() {
         store.turn("OLD");
         try (RawClient client = client()) {
             assertThat(client.ask("""

@@ -39,8 +39,8 @@ final class RawClient extends ChannelInboundHandlerAdapter implements AutoClosea
             .next();
 
     volatile byte[] firstValue;
-volatile int firstColumnType;
-private final BlockingQueue<String> replies = new LinkedBlockingQueue<>();
+    volatile int firstColumnType;
+    private final BlockingQueue<String> replies = new LinkedBlockingQueue<>();
     private final MessageReader reader = new MessageReader((_, _) -> false);
     private final ServerLogin.Established login;
 
@@ -128,9 +128,13 @@ private final BlockingQueue<String> replies = new LinkedBlockingQueue<>();
     public void channelRead(ChannelHandlerContext context, Object message) {
         reader.add((ByteBuf) message);
         for (Part part = reader.next(); part != null; part = reader.next()) {
-            if (part.type() == Backend.DATA_ROW && part.body().readShort() > 0) { firstValue = Backend.readValues(part.body()).getFirst(); }
-else if (part.type() == Backend.ROW_DESCRIPTION && part.body().readShort() > 0) { firstColumnType = Wire.skipText(part.body().skipBytes(2)).skipBytes(6).readInt(); }
-replies.add(inShort(part.type(), part.body()));
+            if (part.type() == Backend.DATA_ROW && part.body().readShort() > 0) {
+                firstValue = Backend.readValues(part.body()).getFirst();
+            } else if (part.type() == Backend.ROW_DESCRIPTION && part.body().readShort() > 0) {
+                firstColumnType =
+                        Wire.skipText(part.body().skipBytes(2)).skipBytes(6).readInt();
+            }
+            replies.add(inShort(part.type(), part.body()));
         }
     }
 

@@ -22,8 +22,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
-final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
-volatile boolean leftBehind;
+    final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
+    volatile boolean leftBehind;
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String outwaitOrphansSql = "SELECT";
@@ -158,13 +158,23 @@ volatile boolean leftBehind;
             return null;
         }
 
-        @Override public boolean isLeftBehind() { return leftBehind; }
+        @Override
+        public boolean isLeftBehind() {
+            return leftBehind;
+        }
 
-@Override public Container containerOf(int type) { return containers.get(type); }
+        @Override
+        public Container containerOf(int type) {
+            return containers.get(type);
+        }
 
-@Override public String toldTypesSql() { return null; }
+        @Override
+        public String toldTypesSql() {
+            return null;
+        }
 
-@Override public String gate() {
+        @Override
+        public String gate() {
             return gate;
         }
 

@@ -48,7 +48,8 @@ final class StandInStore {
     /** Each host is another server to the port, though the rows are the same. */
     Destination at(String host) {
         Map<Integer, String> types = new HashMap<>();
-        for (String type : texts("SELECT oid || ' ' || typname FROM pg_type WHERE typtype = 'e' OR typname LIKE '%pair'")) {
+        for (String type :
+                texts("SELECT oid || ' ' || typname FROM pg_type WHERE typtype = 'e' OR typname LIKE '%pair'")) {
             types.put(Integer.parseInt(type.split(" ", -1)[0]), type.split(" ", -1)[1]);
         }
         return new Destination(

@@ -1,8 +1,8 @@
 package dev.switchback.router.sql;
 
+import static dev.switchback.router.sql.RawClient.SYNC;
 import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.parse;
-import static dev.switchback.router.sql.RawClient.SYNC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -21,9 +21,9 @@ class TypeNumbersTest extends PortFixture {
     void makeTypes() {
         for (StandInStore each : new StandInStore[] {store, next}) {
             each.execute("CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE moods AS SELECT 'glad'::mood AS mood");
-each.execute("CREATE TYPE pair AS (mood mood, n int)");
-router.containers.put(numberOf(each, "pair"), Entry.Container.COMPOSITE);
-router.containers.put(numberOf(each, "pair[]"), Entry.Container.ARRAY);
+            each.execute("CREATE TYPE pair AS (mood mood, n int)");
+            router.containers.put(numberOf(each, "pair"), Entry.Container.COMPOSITE);
+            router.containers.put(numberOf(each, "pair[]"), Entry.Container.ARRAY);
         }
         router.route(store.at("127.0.0.1"));
     }
@@ -60,38 +60,48 @@ router.containers.put(numberOf(each, "pair[]"), Entry.Container.ARRAY);
         }
     }
 
-    private static int numberOf(StandInStore in, String type) { return Integer.parseInt(in.texts("SELECT '" + type + "'::regtype::oid").getFirst()); }
+    private static int numberOf(StandInStore in, String type) {
+        return Integer.parseInt(in.texts("SELECT '" + type + "'::regtype::oid").getFirst());
+    }
 
-@Test
-void aProgramThatAskedByNameKeepsThatNumberOnItsLaterConnections() {
-  String question = "SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = 'mood'";
-  int told = numberOf(store, "mood");
-  try (RawClient first = client()) {
-    assertThat(first.ask(question)).contains("D:" + told);
-  }
-  cutOver();
-  try (RawClient later = client()) {
-    later.ask("TABLE moods");
+    @Test
+    void aProgramThatAskedByNameKeepsThatNumberOnItsLaterConnections() {
+        String question =
+                "SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = 'mood'";
+        int told = numberOf(store, "mood");
+        try (RawClient first = client()) {
+            assertThat(first.ask(question)).contains("D:" + told);
+        }
+        cutOver();
+        try (RawClient later = client()) {
+            later.ask("TABLE moods");
 
-    assertThat(later.firstColumnType).isEqualTo(told);
-    assertThat(later.ask(question)).contains("D:" + told);
-    assertThat(later.ask("SELECT oid, typarray FROM pg_type WHERE typtype = 'e'")).contains("D:" + numberOf(next, "mood"));
-  }
-}
+            assertThat(later.firstColumnType).isEqualTo(told);
+            assertThat(later.ask(question)).contains("D:" + told);
+            assertThat(later.ask("SELECT oid, typarray FROM pg_type WHERE typtype = 'e'"))
+                    .contains("D:" + numberOf(next, "mood"));
+        }
+    }
 
-@Test
-void theNumbersInsideBinaryValuesStayThoseOfTheStatementsFirstStore() {
-  try (RawClient client = client()) {
-    client.send(parse("read", "SELECT ARRAY[('glad', 1)::pair, NULL]").andThen(parse("echo", "SELECT $1::pair[]")).andThen(bindAndRun("read")).andThen(SYNC)).read();
-    byte[] pairs = client.firstValue;
-    cutOver();
+    @Test
+    void theNumbersInsideBinaryValuesStayThoseOfTheStatementsFirstStore() {
+        try (RawClient client = client()) {
+            client.send(parse("read", "SELECT ARRAY[('glad', 1)::pair, NULL]")
+                            .andThen(parse("echo", "SELECT $1::pair[]"))
+                            .andThen(bindAndRun("read"))
+                            .andThen(SYNC))
+                    .read();
+            byte[] pairs = client.firstValue;
+            cutOver();
 
-    assertThat(client.send(bindAndRun("echo", pairs).andThen(SYNC)).read()).endsWith("C:SELECT 1 Z:I");
-    assertThat(client.firstValue).isNotSameAs(pairs).isEqualTo(pairs);
-  }
-}
+            assertThat(client.send(bindAndRun("echo", pairs).andThen(SYNC)).read())
+                    .endsWith("C:SELECT 1 Z:I");
+            assertThat(client.firstValue).isNotSameAs(pairs).isEqualTo(pairs);
+        }
+    }
 
-@Test void aTypeKeepsItsNumberThoughAnotherWasLookedUp() {
+    @Test
+    void aTypeKeepsItsNumberThoughAnotherWasLookedUp() {
         TypeNumbers types = new TypeNumbers();
         types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "tags")));
         int tags = types.toClient(20001);

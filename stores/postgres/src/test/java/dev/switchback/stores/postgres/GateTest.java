@@ -319,22 +319,24 @@ class GateTest {
     }
 
     @Test
-void theFirstNumberThatAProgramWasToldIsKeptForItsRole() throws SQLException {
-  String row = "told_types('[{\"program\": \"a1\", \"type_name\": \"6d\", \"number\": %d}]')";
-  try (MoveRig rig = new MoveRig("CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE notes (id int PRIMARY KEY, mood mood)",
-          Json.MAPPER.readTree("{\"notes\": [\"id\"]}"))) {
-    rig.start().fill().cutOver().contract();
-    try (PortSession session = new PortSession(rig.next.getFirst(), "next");
-         PortSession clerk = new PortSession(rig.next.getFirst().connectClerk(), "next", Fixtures.DATASET)) {
-      session.call(row.formatted(20000));
+    void theFirstNumberThatAProgramWasToldIsKeptForItsRole() throws SQLException {
+        String row = "told_types('[{\"program\": \"a1\", \"type_name\": \"6d\", \"number\": %d}]')";
+        try (MoveRig rig = new MoveRig(
+                "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE notes (id int PRIMARY KEY, mood mood)",
+                Json.MAPPER.readTree("{\"notes\": [\"id\"]}"))) {
+            rig.start().fill().cutOver().contract();
+            try (PortSession session = new PortSession(rig.next.getFirst(), "next");
+                    PortSession clerk = new PortSession(rig.next.getFirst().connectClerk(), "next", Fixtures.DATASET)) {
+                session.call(row.formatted(20000));
 
-      assertThat(session.call(row.formatted(30000))).contains("20000").doesNotContain("30000");
-      assertThat(clerk.call("told_types('[]')")).isEqualTo("[]");
+                assertThat(session.call(row.formatted(30000))).contains("20000").doesNotContain("30000");
+                assertThat(clerk.call("told_types('[]')")).isEqualTo("[]");
+            }
+        }
     }
-  }
-}
 
-@Test void aSweepLeavesTheGateAlone() throws SQLException {
+    @Test
+    void aSweepLeavesTheGateAlone() throws SQLException {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 PortSession port = new PortSession(move.old, "main")) {
             port.begin().run("DELETE FROM people WHERE id = 1; COMMIT");

@@ -25,7 +25,7 @@ public record GateCode(Blueprint blueprint) {
                 "\n",
                 template.render("codegen/capture/gate#functions"),
                 template.render("codegen/capture/told_types#functions"),
-template.render("codegen/capture/writers#functions"),
+                template.render("codegen/capture/writers#functions"),
                 move == null
                         ? template.render("codegen/capture/gate#in_one_database")
                         : template.render("codegen/capture/gate#in_a_move") + "\n"
