@@ -14,5 +14,9 @@ Three cases of `MaterializedViewsTest`, which failed without the fixes.
 ## Cost
 After a detach, a view's readers wait for the report too. A view that the application left empty is filled if the new store could not be asked. A crash just after a refresh repeats it.
 
+## What failed on the way
+An independent tester (a model) had a view that only the application can refresh, since it reads a session's setting (`back-view-emptied-for-ever`). The store stayed behind, so the agent emptied the view after each of the application's refreshes.
+Rows that are being served, or that someone has put there since a failure, now stand. `MaterializedViewsTest.orUntilTheApplicationRefreshesItThere` timed out without that.
+
 ## What is left
 A view takes no rows from elsewhere, so a failed repeat cannot be mended by copying. A detach waits in at most eight queues, and a ninth view that a report holds can show earlier rows until its turn.

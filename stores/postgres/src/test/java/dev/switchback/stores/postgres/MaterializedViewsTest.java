@@ -162,6 +162,20 @@ class MaterializedViewsTest {
         assertThat(next.texts("TABLE summed")).containsExactly("5");
     }
 
+    @Test
+    void orUntilTheApplicationRefreshesItThere() throws SQLException {
+        rig.cutOver();
+        rig.stopAgent();
+        next.alter("REFRESH MATERIALIZED VIEW summed");
+        Rig.served(rig.wrapped("UPDATE team SET note = 'no number'"));
+        rig.startAgent().awaitFault("view_not_refreshed").rollBack();
+
+        Rig.served(rig.wrapped("UPDATE team SET note = '2'; CALL recount(); UPDATE team SET note = 'no number'"));
+
+        rig.awaitUntil(() -> rig.side(true).materializedViews().orElseThrow().fault().isEmpty());
+        assertThat(rig.old.texts("TABLE summed")).containsExactly("2");
+    }
+
     /** After cutover, and with the agent stopped, so that the old store hears nothing of it. */
     private void refreshUnseen(String writtenBefore) throws SQLException {
         rig.cutOver();

@@ -35,7 +35,8 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
 
     private record Place(long pid, String view) {}
 
-    private record Doubt(boolean missed, boolean filled) {}
+    /** @param refreshedSince by the application, after our own refresh had failed */
+    private record Doubt(boolean missed, boolean filled, boolean refreshedSince) {}
 
     private DoubtfulViews(PostgresMaterializedViews views) {
         this.views = views;
@@ -117,7 +118,7 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
             for (Doubt doubt : session.records(views.query("doubt"), Doubt.class, view)) {
                 // The application may have left it empty just because its query fails.
                 Optional<String> failure =
-                        views.refresh(session, view, false, true).filter(_ -> doubt.missed() || doubt.filled());
+                        views.refresh(session, view, false, true).filter(_ -> (doubt.missed() || doubt.filled()) && !doubt.refreshedSince());
                 failure.ifPresent(why -> views.noteFailure(session, view, why, doubt.missed()));
                 // One that follows a failure may have read that view, and so stays in doubt.
                 all &= failure.isEmpty();

@@ -40,7 +40,7 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
     private void repeat(Session session, Age own, Age other) {
         boolean concurrently = other.filled() && session.isTrue(query("may_refresh_concurrently"), own.name());
         Optional<String> failure = refresh(session, own.name(), concurrently, other.filled());
-        if (failure.isPresent()) {
+        if (failure.isPresent() && !session.isTrue(query("is_the_applications"), own.name())) {
             noteFailure(session, own.name(), failure.get(), true);
         } else {
             session.texts(
@@ -88,7 +88,7 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
                 .map(failure -> Blocker.of(
                         "view_not_refreshed",
                         "the " + (isOld ? "old" : "new") + " store cannot refresh the materialized view " + failure,
-                        "mend the rows that fail its query; an agent keeps trying"));
+                        "mend the rows that fail its query, or refresh it there yourself; an agent keeps trying"));
     }
 
     @Override

@@ -47,6 +47,11 @@ FROM (${views}) v JOIN ${move}.refreshes r USING (name) ORDER BY id
 UPDATE ${move}.refreshes r SET writer = v.writer, of_old = ?, of_new = ?, failure = NULL
 FROM (${views}) v WHERE v.name = r.name AND r.name = ? RETURNING r.name
 
+-- name: is_the_applications
+-- Whether the view's rows stand though we cannot refresh it: they are being served, or someone has filled it since we emptied it.
+SELECT relispopulated AND (failure IS NOT NULL OR EXISTS (SELECT FROM ${code}.valid_fences WHERE authority))
+FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE name = ?
+
 -- name: note_failure
 UPDATE ${move}.refreshes r SET failure = ?, writer = v.writer FROM (${views}) v WHERE v.name = r.name AND r.name = ? RETURNING r.name
 
@@ -70,7 +75,8 @@ WITH RECURSIVE reads(name, id, depth) AS (
 SELECT name FROM reads GROUP BY name ORDER BY max(depth), name
 
 -- name: doubt
-SELECT missed, relispopulated AS filled FROM (${views}) v JOIN ${move}.refreshes USING (name) WHERE name = ? AND (missed OR unsure)
+SELECT missed, relispopulated AS filled, failure IS NOT NULL AND relispopulated AND r.writer <> v.writer AS refreshed_since
+FROM (${views}) v JOIN ${move}.refreshes r USING (name) WHERE name = ? AND (missed OR unsure)
 
 -- name: begin_holding
 -- An agent that falls silent must not keep the readers waiting.
