@@ -340,6 +340,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A dump that was restored by the database's owner, or with no rights, shut the port](restore-left-our-objects-to-another-role.md)
 - [A store's restore repeated a repair that had ended](restore-repeated-a-repair.md)
 - [In a reshard, a restore of the old store kept half of a transaction](restore-tore-a-transaction-across-links.md)
+- [A restored new store that was being read gave up its cutover](restored-new-store-gave-up-its-cutover.md)
 - [A restored server opened one link before the others had their records back](restored-server-opened-one-link-early.md)
 - [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
 - [A rollback restored a rule that had changed under its name](rollback-restores-earlier-rule.md)

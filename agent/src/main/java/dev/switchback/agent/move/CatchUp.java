@@ -91,6 +91,9 @@ final class CatchUp {
                 reconciler.recallDeletes();
                 reconciler.send(old);
                 reconciler.passOnHorizon(old);
+                if (detach != null) {
+                    reconciler.retryMisfits();
+                }
                 ends.both().forEach(end -> end.side().warmCourier());
                 sentAt = epoch;
             }

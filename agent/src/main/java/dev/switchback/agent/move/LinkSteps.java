@@ -214,6 +214,9 @@ final class LinkSteps {
                 reconciler.requireAllTakenBack();
                 reconciler.passOnHorizon(next);
             }
+            if (!isEmpty(owedTo(next, ofNew)) && !(contracting && reconciler.isOldEarlier())) {
+                reconciler.retryMisfits();
+            }
         }
         // The mirror has time. A session that names the old store reads it as soon as the readmit has ended.
         refreshes.repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));

@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.stores.api.Contents;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
 final class Reconciler {
+    private static final int MISFITS_AT_ONCE = 500;
+
     private final Ends ends;
     private final Epoch epoch;
     private final Suspects suspects;
@@ -82,6 +85,34 @@ final class Reconciler {
         if (from.equals(ends.next()) && suspects.isOldUnfilled()) {
             fillOld();
         }
+    }
+
+    /**
+     * A new store that a reader has kept from dropping its foreign keys takes a record that comes before its parent for a misfit. This
+     * sends those again for as long as that helps. The old store must have been compared.
+     */
+    void retryMisfits() {
+        long before = Long.MAX_VALUE;
+        for (long tried = sendMisfits(); tried > 0 && tried < before; tried = sendMisfits()) {
+            before = tried;
+        }
+    }
+
+    private long sendMisfits() {
+        long sent = 0;
+        Contents next = ends.next().contents();
+        for (List<List<String>> keys = next.misfitsAfter(null, MISFITS_AT_ONCE);
+                !keys.isEmpty();
+                keys = next.misfitsAfter(keys.getLast(), MISFITS_AT_ONCE)) {
+            ends.old().versions().packToReconcile(epoch, keys).forEach(ends.next().side().outbox()::land);
+            sent += keys.size();
+        }
+        return sent;
+    }
+
+    /** Whether the old store's disk has been found to be the earlier one, and no journal tells what it lacks. */
+    boolean isOldEarlier() {
+        return suspects.earlier().filter(ends.old()::equals).isPresent();
     }
 
     private void fillOld() {

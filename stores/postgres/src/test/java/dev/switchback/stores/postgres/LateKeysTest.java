@@ -222,6 +222,27 @@ class LateKeysTest {
     }
 
     @Test
+    void aRestoredNewStoreThatIsBeingReadTakesChildrenBeforeTheirParents() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE orders (id integer PRIMARY KEY);
+                CREATE TABLE lines (id integer PRIMARY KEY, of_order integer REFERENCES orders)""")) {
+            Database next = rig.start().fill().cutOver().next.getFirst();
+            Database.Backup backup = rig.backUp(next);
+            Rig.served(rig.wrapped("INSERT INTO orders VALUES (1); INSERT INTO lines SELECT generate_series(1, 510), 1"));
+            rig.stopAgent();
+            backup.restore();
+
+            try (Connection report = next.connectApplication()) {
+                Database.execute(report, "BEGIN; SELECT FROM orders");
+                rig.startAgent().readmit().awaitFacts(facts -> facts.routes().getFirst().epoch().isAfter(Epoch.NONE));
+
+                assertThat(rig.side(false).fences().read().orElseThrow().fences()).allMatch(Standing.Fence::authority);
+                assertThat(next.texts("TABLE lines")).hasSize(510);
+            }
+        }
+    }
+
+    @Test
     void aPartitionedTableGetsItsKeyOnceAfterAnAmendment() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup("""
                 CREATE TABLE teams (id integer PRIMARY KEY);
