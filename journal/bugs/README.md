@@ -322,6 +322,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A row whose key does not read back was never carried](key-that-prints-inexactly.md)
 - [A trigger that wrote after ours made one step of two statements](late-trigger-joined-two-statements.md)
 - [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
+- [A look waited for a materialized view's refresh](look-waited-for-a-refresh.md)
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
 - [Materialized views went back after a restore, a detach or a failed refresh](materialized-views-went-back.md)
 - [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)

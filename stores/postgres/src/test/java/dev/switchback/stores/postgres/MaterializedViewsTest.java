@@ -57,6 +57,17 @@ class MaterializedViewsTest {
     }
 
     @Test
+    void noLookWaitsForOne() throws SQLException {
+        try (Connection job = rig.old.connectOwner()) {
+            Database.execute(job, "BEGIN; REFRESH MATERIALIZED VIEW total");
+
+            rig.old.alter("REFRESH MATERIALIZED VIEW at_first");
+
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
     void theOldStoreFollowsUnaskedAfterCutover() throws SQLException {
         rig.cutOver();
         addAndRefresh();

@@ -42,7 +42,7 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
                 .with("whole", whole)
                 .with("tables", Sql.textArray(whole || !isOld ? List.of() : tables))
                 .with("zone", Sql.literal(serversZone))
-                .with("partsOfViews", WholeDatabase.partsOf(views))
+                .with("partsOfViews", WholeDatabase.partsOf(views, "''"))
                 .with("views", views)
                 .with("createRole", createRole())
                 .with(

@@ -27,8 +27,8 @@ public record WholeDatabase(Session session) {
     }
 
     /** A query, given SQL for an array of views. */
-    public static String partsOf(String views) {
-        return SCOPE.with("views", views).render(QUERIES + "parts_of_views");
+    public static String partsOf(String views, String printedIndex) {
+        return SCOPE.with("views", views).with("printedIndex", printedIndex).render(QUERIES + "parts_of_views");
     }
 
     public List<Definition.Address> objects() {

@@ -45,7 +45,7 @@ SELECT format('the publication %I', pubname) FROM pg_publication
 -- As the objects of fact_kinds.sql.
 SELECT 'TABLE', c.relowner, c.relacl, v.definition,
        CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
-FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', ${code}.printed(c.oid, o.identity)) v(definition)
 WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)
 
 -- name: parts_of_views
@@ -62,5 +62,5 @@ FROM unnest(${views}) v(id), LATERAL (SELECT identity FROM pg_identify_object('p
   FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), format('ALTER VIEW IF EXISTS %s ALTER %I ', holder, attname) altering
   WHERE adrelid = id
   UNION ALL
-  SELECT 'index', relname, pg_get_indexdef(oid) || ';', format('DROP INDEX IF EXISTS %s;', oid::regclass)
+  SELECT 'index', relname, ${printedIndex} || ';', format('DROP INDEX IF EXISTS %s;', oid::regclass)
   FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = id AND indisvalid) part(kind, name, definition, dropping)

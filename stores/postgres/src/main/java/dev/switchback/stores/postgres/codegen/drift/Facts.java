@@ -99,7 +99,7 @@ public record Facts(Blueprint blueprint) {
                         "standingAlone",
                         WholeDatabase.objectsQuery(blueprint.old().layout()))
                 .with("viewAsFact", base.render("catalog/whole_database#view_as_fact"))
-                .with("partsOfViews", WholeDatabase.partsOf("_views"))
+                .with("partsOfViews", WholeDatabase.partsOf("_views", base.fill("${code}.printed(oid, holder)")))
                 .with("hasLargeObjects", whole ? "EXISTS (SELECT FROM pg_largeobject_metadata)" : "false")
                 .with("movesWhole", whole && blueprint.move() != null)
                 .with("digest", base.render("codegen/drift/facts#digest"))

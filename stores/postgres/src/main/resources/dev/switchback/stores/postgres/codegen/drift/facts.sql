@@ -22,6 +22,30 @@ CREATE VIEW ${code}.circumstances(holder, kind, name, mark) AS
   UNION ALL
   SELECT 'the database', 'collation version', '', pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database();
 
+CREATE FUNCTION ${code}.printed_now(_id oid) RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT CASE relkind WHEN 'i' THEN pg_get_indexdef(oid) ELSE pg_get_viewdef(oid) END FROM pg_class WHERE oid = _id
+$switchback$;
+
+CREATE FUNCTION ${code}.printed_unless_locked(_id oid) RETURNS text LANGUAGE plpgsql STABLE SET lock_timeout = '1ms' AS $switchback$
+BEGIN
+  RETURN ${code}.printed_now(_id);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN NULL;
+END $switchback$;
+
+-- The definition of a view, or of an index of one. The server locks the view to print it, and a REFRESH may hold that for hours. So
+-- the last reading stands meanwhile, if it is later than the definition.
+CREATE FUNCTION ${code}.printed(_id oid, _holder text) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN coalesce(${code}.printed_unless_locked(_id), (
+    SELECT CASE relkind WHEN 'i' THEN left(k.definition, -1) ELSE regexp_replace(k.definition, '^(WITH [(][^)]*[)] )?AS', '') END
+    FROM pg_class c JOIN ${code}.known k ON k.holder = _holder COLLATE "default"
+      AND CASE relkind WHEN 'i' THEN (k.kind, k.name) = ('view''s index', relname::text COLLATE "default") ELSE k.kind IN ('view', 'materialized view') AND k.definition IS NOT NULL END
+    WHERE c.oid = _id AND age(k.xmin) <= age(coalesce((SELECT xmin FROM pg_rewrite WHERE ev_class = _id AND rulename = '_RETURN'),
+                                                       (SELECT xmin FROM pg_index WHERE indexrelid = _id)))
+    LIMIT 1), ${code}.printed_now(_id));
+END $switchback$;
+
 -- Of our own triggers on a table. One that was disabled and enabled again has a new xmin.
 CREATE FUNCTION ${code}.capture_mark(_table oid) RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
