@@ -18,5 +18,7 @@ After a detach, a view's readers wait for the report too. A view that the applic
 An independent tester (a model) had a view that only the application can refresh, since it reads a session's setting (`back-view-emptied-for-ever`). The store stayed behind, so the agent emptied the view after each of the application's refreshes.
 Rows that are being served, or that someone has put there since a failure, now stand. `MaterializedViewsTest.orUntilTheApplicationRefreshesItThere` timed out without that.
 
+The test of the dump failed in one run of three. By reading, the agent's regular repeat had run in the middle of the readmit, on the disk's earlier rows, as it could in 0.5 too. A store now refuses that (`noneIsRepeatedOnADiskThatMayLackRecords`).
+
 ## What is left
 A view takes no rows from elsewhere, so a failed repeat cannot be mended by copying. A detach waits in at most eight queues, and a ninth view that a report holds can show earlier rows until its turn.

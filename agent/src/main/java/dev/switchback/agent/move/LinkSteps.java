@@ -219,7 +219,7 @@ final class LinkSteps {
             }
         }
         // The mirror has time. A session that names the old store reads it as soon as the readmit has ended.
-        refreshes.repeatIn(List.of(isEmpty(owedTo(next, ofNew)) ? old : next));
+        refreshes.repeatInReadmitted(isEmpty(owedTo(next, ofNew)) ? old : next);
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
         if (compared) {

@@ -1,9 +1,9 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.stores.api.Contents;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -104,7 +104,10 @@ final class Reconciler {
         for (List<List<String>> keys = next.misfitsAfter(null, MISFITS_AT_ONCE);
                 !keys.isEmpty();
                 keys = next.misfitsAfter(keys.getLast(), MISFITS_AT_ONCE)) {
-            ends.old().versions().packToReconcile(epoch, keys).forEach(ends.next().side().outbox()::land);
+            ends.old()
+                    .versions()
+                    .packToReconcile(epoch, keys)
+                    .forEach(ends.next().side().outbox()::land);
             sent += keys.size();
         }
         return sent;

@@ -99,6 +99,15 @@ final class ViewRefreshes {
 
     /** Returns once these ends have repeated every refresh that was committed before the call. */
     void repeatIn(List<End> followers) {
+        repeatIn(followers, false);
+    }
+
+    /** The same for a readmit that has sent this end all that it lacked. */
+    void repeatInReadmitted(End follower) {
+        repeatIn(List.of(follower), true);
+    }
+
+    private void repeatIn(List<End> followers, boolean haveAllRecords) {
         // The new store made each view after those that it reads.
         List<Age> inNew = ends.next()
                 .side()
@@ -113,16 +122,16 @@ final class ViewRefreshes {
         for (Age ofNew : inNew) {
             Age ofOld = inOld.getOrDefault(ofNew.name(), ofNew);
             if (followers.contains(ends.next()) && ofNew.isBehind(ofOld)) {
-                catchUp(ends.next(), ofOld);
+                catchUp(ends.next(), ofOld, haveAllRecords);
             }
             if (followers.contains(ends.old()) && ofOld.isBehind(ofNew)) {
-                catchUp(ends.old(), ofNew);
+                catchUp(ends.old(), ofNew, haveAllRecords);
             }
         }
     }
 
-    private void catchUp(End end, Age other) {
+    private void catchUp(End end, Age other, boolean hasAllRecords) {
         ends.settle();
-        end.side().materializedViews().orElseThrow().catchUpWith(other);
+        end.side().materializedViews().orElseThrow().catchUpWith(other, hasAllRecords);
     }
 }

@@ -17,8 +17,13 @@ public interface MaterializedViews {
     /** In the order in which they were made. The new store has none until its copy is whole. */
     List<Age> ages();
 
-    /** Refreshes the view, unless it is no longer behind. If its query fails, that becomes the {@link #fault}. */
-    void catchUpWith(Age other);
+    /**
+     * Refreshes the view, unless it is no longer behind. If its query fails, that becomes the {@link #fault}. It fails while the store may
+     * lack records.
+     *
+     * @param hasAllRecords its readmit has sent them, and is about to end
+     */
+    void catchUpWith(Age other, boolean hasAllRecords);
 
     Optional<Blocker> fault();
 

@@ -228,15 +228,19 @@ class LateKeysTest {
                 CREATE TABLE lines (id integer PRIMARY KEY, of_order integer REFERENCES orders)""")) {
             Database next = rig.start().fill().cutOver().next.getFirst();
             Database.Backup backup = rig.backUp(next);
-            Rig.served(rig.wrapped("INSERT INTO orders VALUES (1); INSERT INTO lines SELECT generate_series(1, 510), 1"));
+            Rig.served(
+                    rig.wrapped("INSERT INTO orders VALUES (1); INSERT INTO lines SELECT generate_series(1, 510), 1"));
             rig.stopAgent();
             backup.restore();
 
             try (Connection report = next.connectApplication()) {
                 Database.execute(report, "BEGIN; SELECT FROM orders");
-                rig.startAgent().readmit().awaitFacts(facts -> facts.routes().getFirst().epoch().isAfter(Epoch.NONE));
+                rig.startAgent()
+                        .readmit()
+                        .awaitFacts(facts -> facts.routes().getFirst().epoch().isAfter(Epoch.NONE));
 
-                assertThat(rig.side(false).fences().read().orElseThrow().fences()).allMatch(Standing.Fence::authority);
+                assertThat(rig.side(false).fences().read().orElseThrow().fences())
+                        .allMatch(Standing.Fence::authority);
                 assertThat(next.texts("TABLE lines")).hasSize(510);
             }
         }

@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.MaterializedViews.Age;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,6 +56,18 @@ class MaterializedViewsTest {
         rig.rollBack();
         assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
         assertThat(rig.faults()).isEmpty();
+    }
+
+    @Test
+    void noneIsRepeatedOnADiskThatMayLackRecords() throws SQLException {
+        rig.stopAgent();
+        rig.forgetTheOldRun();
+        Fences fences = rig.side(true).fences();
+        fences.beginReadmit(fences.read().orElseThrow().highestEpoch().next(), "again", Rig.PATIENT);
+        MaterializedViews views = rig.side(true).materializedViews().orElseThrow();
+
+        assertThatThrownBy(() -> views.catchUpWith(new Age("public.total", true, 9, 9), false))
+                .hasMessageContaining("readmit");
     }
 
     @Test
@@ -183,7 +197,8 @@ class MaterializedViewsTest {
 
         Rig.served(rig.wrapped("UPDATE team SET note = '2'; CALL recount(); UPDATE team SET note = 'no number'"));
 
-        rig.awaitUntil(() -> rig.side(true).materializedViews().orElseThrow().fault().isEmpty());
+        rig.awaitUntil(
+                () -> rig.side(true).materializedViews().orElseThrow().fault().isEmpty());
         assertThat(rig.old.texts("TABLE summed")).containsExactly("2");
     }
 

@@ -117,8 +117,8 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
         for (String view : own) {
             for (Doubt doubt : session.records(views.query("doubt"), Doubt.class, view)) {
                 // The application may have left it empty just because its query fails.
-                Optional<String> failure =
-                        views.refresh(session, view, false, true).filter(_ -> (doubt.missed() || doubt.filled()) && !doubt.refreshedSince());
+                Optional<String> failure = views.refresh(session, view, false, true)
+                        .filter(_ -> (doubt.missed() || doubt.filled()) && !doubt.refreshedSince());
                 failure.ifPresent(why -> views.noteFailure(session, view, why, doubt.missed()));
                 // One that follows a failure may have read that view, and so stays in doubt.
                 all &= failure.isEmpty();

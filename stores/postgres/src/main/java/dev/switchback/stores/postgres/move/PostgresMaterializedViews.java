@@ -27,9 +27,12 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
     }
 
     @Override
-    public void catchUpWith(Age other) {
+    public void catchUpWith(Age other, boolean hasAllRecords) {
         try (Session session = datasetShard.server().background()) {
             session.begin("").texts(query("lock"), other.name()).forEach(session::execute);
+            if (!session.isTrue(query("has_all_records"), hasAllRecords)) {
+                throw StoreException.notReady("a materialized view waits for its store's readmit");
+            }
             session.records(query("ages"), Age.class).stream()
                     .filter(own -> own.name().equals(other.name()) && own.isBehind(other))
                     .forEach(own -> repeat(session, own, other));

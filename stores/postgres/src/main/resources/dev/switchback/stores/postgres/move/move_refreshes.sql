@@ -29,6 +29,9 @@ END $switchback$;
 SELECT format('COMMENT ON MATERIALIZED VIEW %s IS %L', name, obj_description(id, 'pg_class'))
 FROM (${views}) v WHERE name = ?
 
+-- name: has_all_records
+SELECT EXISTS (SELECT FROM ${code}.valid_fences JOIN ${move}.links USING (link) WHERE ? OR NOT reconciling)
+
 -- name: may_refresh_concurrently
 SELECT EXISTS (SELECT FROM (${views}) v JOIN pg_index ON indrelid = id
                WHERE name = ? AND relispopulated AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL)
