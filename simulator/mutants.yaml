@@ -102,7 +102,7 @@
   file: postgres/codegen/record/pass.sql
   text: "(copied OR '${progress}' = 'copied')"
   replacement: 'true'
-  model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
+  test: stores/postgres postgres/PlainRowsTest#verificationIsGivenNoRangeBeforeItsCopy
 - name: repair-readmit
   rule: A repair takes nothing from a store that has restarted under it
   file: agent/move/ChunkDiff.java

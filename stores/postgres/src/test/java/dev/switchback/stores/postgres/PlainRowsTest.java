@@ -101,6 +101,19 @@ class PlainRowsTest {
     }
 
     @Test
+    void verificationIsGivenNoRangeBeforeItsCopy() throws SQLException {
+        try (MoveRig rig = divided(rig(SCHEMA, false).start(), 1)) {
+            Ranges ranges = rig.side(false).ranges();
+            int uncopied = first(rig, 0).id();
+            assertThat(ranges.unfinished(Ranges.Pass.VERIFY)).extracting(Range::id).doesNotContain(uncopied);
+
+            copyAll(rig, 100);
+
+            assertThat(ranges.unfinished(Ranges.Pass.VERIFY)).extracting(Range::id).contains(uncopied);
+        }
+    }
+
+    @Test
     void aDuplicateUnderTheNewStoresOwnRuleIsDeclinedAndBecomesAMisfit() throws SQLException {
         try (MoveRig rig = divided(rig(SCHEMA, false).start(), 1)) {
             rig.next.getFirst().alter("CREATE UNIQUE INDEX ON things ((id % 3))");
