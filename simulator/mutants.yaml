@@ -387,7 +387,7 @@
 - name: search-refresh
   rule: A search waits for a refresh
   file: agent/index/Searches.java
-  text: '!request.eventual() && !shared.suffice(request, arrived)'
+  text: '!request.eventual() && !shared.suffice(request, fedAsOf)'
   replacement: 'false'
   test: lab SearchSwitchIT#noRequestFailsAcrossSwitchesAndTheAliasFollowsEach
 - name: search-drain
