@@ -2,10 +2,10 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.protocol.operator.MigrationStatus.Phase;
-import dev.switchback.lab.load.Waiting;
 import dev.switchback.fleet.FleetProcess;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.load.Waiting;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

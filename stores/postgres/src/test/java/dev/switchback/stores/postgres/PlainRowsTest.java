@@ -105,11 +105,15 @@ class PlainRowsTest {
         try (MoveRig rig = divided(rig(SCHEMA, false).start(), 1)) {
             Ranges ranges = rig.side(false).ranges();
             int uncopied = first(rig, 0).id();
-            assertThat(ranges.unfinished(Ranges.Pass.VERIFY)).extracting(Range::id).doesNotContain(uncopied);
+            assertThat(ranges.unfinished(Ranges.Pass.VERIFY))
+                    .extracting(Range::id)
+                    .doesNotContain(uncopied);
 
             copyAll(rig, 100);
 
-            assertThat(ranges.unfinished(Ranges.Pass.VERIFY)).extracting(Range::id).contains(uncopied);
+            assertThat(ranges.unfinished(Ranges.Pass.VERIFY))
+                    .extracting(Range::id)
+                    .contains(uncopied);
         }
     }
 
