@@ -33,6 +33,7 @@ final class Carried {
     private final HeldCursors cursors;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
+    private volatile boolean hasCursors;
     private int heldBytes;
     private long changes;
     private long changesAskedAbout;
@@ -58,7 +59,8 @@ final class Carried {
     /** What it was last seen to hold that cannot follow a handoff. Any thread may ask. */
     @Nullable
     String anchor() {
-        return anchor;
+        String held = anchor;
+        return held == null && hasCursors ? HeldCursors.DOUBT : held;
     }
 
     /** The same, for a server that can no longer be asked. */
@@ -190,6 +192,7 @@ final class Carried {
             }
         }
         anchor = found;
+        hasCursors = !held.isEmpty();
         cursors.list(held);
         return listed;
     }

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 final class HeldCursors {
     static final String ANCHOR = "a cursor WITH HOLD";
 
+    /** Only reading it would tell. */
+    static final String DOUBT = ANCHOR + ", if that has over 8 MB or anonymous records";
+
     private final SessionClues clues;
     private final List<HeldCursor> listed = new ArrayList<>(0);
     private int taken;

@@ -64,10 +64,11 @@ class HeldCursorsTest extends PortFixture {
             repeat('x', 1000000) | NEXT
             ROW(n, n)            | NEXT
             n                    | ABSOLUTE 5""")
-    void whatWouldNotBeTheSameEndsTheSession(String value, String direction) {
+    void whatWouldNotBeTheSameEndsTheSession(String value, String direction) throws InterruptedException {
         try (RawClient client = client()) {
             client.ask("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT " + value
                     + " FROM generate_series(1, 20) n; MOVE c");
+            await(() -> HeldCursors.DOUBT.equals(port.sessions().getFirst().anchor()));
             handOff("NEW");
 
             assertThat(client.ask("FETCH " + direction + " FROM c")).isEqualTo("E:57P01 closed");

@@ -100,8 +100,9 @@ class MergingMoveTest {
 
             rig.startAgent().rollBack();
 
-            assertThat(guest.call(copiesRead)).isEqualTo("{\"links\": {}}");
-            assertThatThrownBy(() -> guest.run("BEGIN; TABLE people").call(copiesRead))
+            assertThat(guest.run("BEGIN; ANALYZE people; LOCK people").call(copiesRead))
+                    .isEqualTo("{\"links\": {}}");
+            assertThatThrownBy(() -> guest.run("TABLE people").call(copiesRead))
                     .hasFieldOrPropertyWithValue("SQLState", "SB421");
         }
     }

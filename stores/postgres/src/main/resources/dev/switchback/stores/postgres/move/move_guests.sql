@@ -6,12 +6,19 @@
 CREATE OR REPLACE FUNCTION ${sql}.links_read() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
   _run text;
+  _relations oid[];
 BEGIN
   IF ${isOld} OR to_regnamespace(${moveName}) IS NULL THEN
     RETURN NULL;
   END IF;
-  IF NOT ${code}.relations_of(${tables}) && ARRAY(
+  -- To describe or analyze a table locks it too, and a count of scans may be an earlier transaction's. So it takes both.
+  PERFORM pg_stat_force_next_flush();
+  _relations := ${code}.relations_of(${tables});
+  IF NOT _relations && ARRAY(
     SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock')
+    OR current_setting('track_counts')::boolean
+       AND NOT EXISTS (SELECT FROM unnest(_relations) id
+                       WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
   THEN
     RETURN NULL;
   END IF;
