@@ -12,6 +12,7 @@ It came twice more in `switchback up`, at a load average of 150 or more. One con
 
 ## Cause
 Not known. We held a first leader's messages until it had lost the lead with an entry that nobody else had, as in the log above. It followed the next leader at once, so that guess was wrong.
+A fourth log showed a first leader that had sent nothing for 2.6 s. Holding one that long gave the same lines, and it recovered in 5 tries of 5. So did 7 starts on one busy core.
 By Ratis 3.3.0's source, a follower's appends form one chain of futures, so one that fails would fail all later ones. We have not seen that happen.
 
 ## Fix

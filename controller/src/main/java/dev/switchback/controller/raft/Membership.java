@@ -28,6 +28,9 @@ public final class Membership {
     /** Voters may look like a majority and elect nobody: their logs may disagree on who votes, and Ratis counts no vote from an empty one. */
     private final Impasse leaderless = new Impasse(Duration.ofSeconds(10));
 
+    /** With every member there, an election that takes long is most likely on a busy machine. */
+    private final Impasse leaderlessWithAll = new Impasse(Duration.ofSeconds(40));
+
     /** Longer than the leader waits before it tries a new term, which costs no vote. */
     private final Impasse leftBehind = new Impasse(LeftOutVoters.LIMIT.multipliedBy(2));
 
@@ -150,10 +153,12 @@ public final class Membership {
     private void step(Census census) {
         Presence self = census.self();
         Optional<Presence> leader = census.leader();
-        boolean electsNobody =
-                leaderless.isOverdue(leader.isEmpty() && census.doubt().isEmpty());
+        boolean electing = leader.isEmpty() && census.doubt().isEmpty() && census.canElect();
+        boolean heardAll = census.heard().size() == self.members().size();
+        boolean electsNobody = leaderless.isOverdue(electing && !heardAll) || leaderlessWithAll.isOverdue(electing);
         if (self.ready()) {
             leaderless.hasEnded();
+            leaderlessWithAll.hasEnded();
             leftBehind.hasEnded();
         }
         if (leftBehind.isOverdue(!self.ready() && !self.waits() && refusal == null) && census.othersAreReady()) {
