@@ -16,52 +16,6 @@ class OutsidersTest {
             UPDATE pg_extension SET extconfig = ARRAY['rate'::regclass], extcondition = '{WHERE id > 0}' WHERE extname = 'citext';""";
 
     @Test
-    void untilAmendOnlyTheMigrationThatMadeATableWritesIt() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT).start().fill();
-                PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET);
-                PortSession application = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
-            assertThat(application.enter().get("checks_every_commit").asBoolean())
-                    .isTrue();
-            commit(migration, "CREATE TABLE payment (id int PRIMARY KEY)");
-            commit(migration, "INSERT INTO payment VALUES (1); INSERT INTO account VALUES (1)");
-            commit(application, "CREATE TEMP TABLE cart AS SELECT 2; INSERT INTO account TABLE cart");
-
-            assertThatThrownBy(() -> commit(application, "INSERT INTO payment VALUES (2)"))
-                    .hasMessageContaining("amend");
-            application.run("ROLLBACK");
-
-            rig.amend();
-            application.enter();
-            commit(application, "INSERT INTO payment VALUES (2)");
-            rig.awaitEntries(0);
-            assertThat(rig.next.getFirst().texts("TABLE payment")).containsExactlyInAnyOrder("1", "2");
-        }
-    }
-
-    @Test
-    void aCascadeIntoANewTableIsRefusedOnlyIfItFindsARow() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + "INSERT INTO account VALUES (1), (2), (3)")
-                        .start()
-                        .fill();
-                PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET);
-                PortSession application = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
-            commit(migration, """
-                    CREATE TABLE note (account int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (account);
-                    CREATE TABLE any_note PARTITION OF note DEFAULT; INSERT INTO note VALUES (3)""");
-            commit(application, "DELETE FROM account WHERE id = 1");
-
-            for (String write : List.of(
-                    "INSERT INTO note VALUES (2)", "UPDATE note SET account = 2", "DELETE FROM account WHERE id = 3")) {
-                assertThatThrownBy(() -> commit(application, write)).hasMessageContaining("amend");
-                application.run("ROLLBACK");
-            }
-
-            commit(application, "DELETE FROM account WHERE id = 2");
-            assertThat(rig.old.texts("TABLE account")).containsExactly("3");
-        }
-    }
-
-    @Test
     void anExtensionsRowsMustBeInBothStoresAndStaySo() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
             Database next = Database.newStore();

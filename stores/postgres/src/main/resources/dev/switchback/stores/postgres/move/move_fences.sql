@@ -129,6 +129,9 @@ BEGIN
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.empty_slots(_link);
+    IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
+      PERFORM ${code}.refill_newcomers();
+    END IF;
   END IF;
 END $switchback$;
 

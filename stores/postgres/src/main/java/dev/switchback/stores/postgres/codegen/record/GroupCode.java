@@ -69,11 +69,28 @@ public final class GroupCode implements RecordCode {
     public String members() {
         Map<String, Member> members = new TreeMap<>();
         blueprint.tables().forEach(table -> members.put(table.name(), describe(table)));
+        if (blueprint.move() != null) {
+            members.put(newcomers(), describeNewcomers());
+        }
         return template.with("descriptions", Sql.literal(Json.text(members)))
                 .with("names", Sql.textArray(blueprint.tableNames()))
                 .with("query", new Group(blueprint.old().layout()).query())
                 .with("moving", blueprint.move() != null)
                 .render(READS + "members");
+    }
+
+    private String newcomers() {
+        return names.move() + ".newcomers";
+    }
+
+    /** Its records travel, though it is not among the names by which the copy and verification go. */
+    private Member describeNewcomers() {
+        List<String> columns = List.of("id", "relation", "columns", "content");
+        String id = "(k.k2 ->> 0)::uuid";
+        return new Member(
+                newcomers(), columns.size(), newcomers(), "", newcomers(),
+                "ROW(t.*)::text COLLATE \"C\"", "jsonb_build_array(t.id)", "t.id", id, "t.id = " + id, false, false,
+                Sql.columns("", columns), Sql.columns("r.", columns), "content = r.content", List.of());
     }
 
     private Member describe(MappedTable table) {
@@ -180,8 +197,14 @@ public final class GroupCode implements RecordCode {
         return filled.render(WRITES + "capturing") + "\n" + new GroupPlans(blueprint).triggerFunctions(filled) + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
                 + (moving
-                        ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing")
+                        ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing") + keepingNewcomers(filled)
                         : "");
+    }
+
+    private String keepingNewcomers(SqlTemplate filled) {
+        return Objects.requireNonNull(blueprint.move()).isOld()
+                ? "\n" + filled.with("newcomersName", Sql.literal(newcomers())).render("move/move_newcomers#functions")
+                : "";
     }
 
     /** For the step that puts the functions in place. A move's old store has built its indexes beforehand, with no lock. */

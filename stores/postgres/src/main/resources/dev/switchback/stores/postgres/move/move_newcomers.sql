@@ -1,0 +1,183 @@
+-- A table that a moving group has gained is a newcomer until amend, and the new store lacks it. So each of its rows is
+-- also kept as text in the table newcomers, whose rows travel as a member's do. Nothing here depends on a newcomer's columns,
+-- so a migration may go on to alter, rename or drop it. These functions are the old store's.
+
+-- name: functions
+CREATE FUNCTION ${code}.columns_of(_table oid, _each text, _only_stored boolean DEFAULT false) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $switchback$
+BEGIN
+  RETURN (SELECT coalesce(string_agg(format(_each, attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum), '')
+          FROM pg_attribute WHERE attrelid = _table AND attnum > 0 AND NOT attisdropped AND (attgenerated = '' OR NOT _only_stored));
+END $switchback$;
+
+CREATE FUNCTION ${code}.newcomer_name(_table oid) RETURNS text LANGUAGE sql STABLE SET quote_all_identifiers = off
+RETURN (pg_identify_object('pg_class'::regclass, _table, 0)).identity;
+
+CREATE FUNCTION ${code}.post_newcomers(_ids uuid[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.capture(array_agg(ROW(${newcomersName}, jsonb_build_array(id))::${code}.key))
+  FROM unnest(_ids) WITH ORDINALITY i(id, n) WHERE id IS NOT NULL GROUP BY n / ${batchSize};
+END $switchback$;
+
+-- To drop the trigger would lock readers out. So it outlasts these functions, and does nothing once its table is a
+-- member, a partition, or restored from a dump.
+CREATE OR REPLACE FUNCTION ${move}.newcomer_written() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET enable_seqscan = off AS $switchback$
+DECLARE
+  _table oid := coalesce(pg_partition_root(TG_RELID), TG_RELID);
+  _name text;
+  _columns text;
+  _old text := CASE WHEN TG_OP <> 'INSERT' THEN OLD::text END;
+  _new text := CASE WHEN TG_OP <> 'DELETE' THEN NEW::text END;
+  _ids uuid[];
+BEGIN
+  IF TG_NAME <> 'switchback_newcomer_' || _table OR to_regproc(${codeName} || '.post_newcomers') IS NULL THEN
+    RETURN NULL;
+  END IF;
+  _name := ${code}.newcomer_name(_table);
+  IF _name = ANY (${code}.member_names()) OR ${code}.keys_being_put() IS NOT NULL THEN
+    RETURN NULL;
+  END IF;
+  IF _table <> TG_RELID THEN
+    -- A partition's columns may be in another order.
+    EXECUTE format('SELECT (SELECT ROW(%1$s)::text FROM (SELECT ($1).*) r WHERE $3 IS NOT NULL),
+                           (SELECT ROW(%1$s)::text FROM (SELECT ($2).*) r WHERE $4 IS NOT NULL)', ${code}.columns_of(_table, 'r.%I'))
+    INTO _old, _new USING OLD, NEW, _old, _new;
+  END IF;
+  _columns := ${code}.columns_of(_table, '%I %s');
+  WITH gone AS (
+    DELETE FROM ${move}.newcomers WHERE id = (
+      SELECT id FROM ${move}.newcomers
+      WHERE (relation, hashtext(columns), hashtext(content), content) = (_name, hashtext(_columns), hashtext(_old), _old)
+      LIMIT 1 FOR UPDATE SKIP LOCKED)
+    RETURNING id),
+  come AS (INSERT INTO ${move}.newcomers (relation, columns, content) SELECT _name, _columns, _new WHERE _new IS NOT NULL RETURNING id)
+  SELECT ARRAY(TABLE gone UNION ALL TABLE come) INTO _ids;
+  PERFORM ${code}.post_newcomers(_ids);
+  RETURN NULL;
+END $switchback$;
+REVOKE ALL ON FUNCTION ${move}.newcomer_written FROM PUBLIC;
+
+-- At the commit of a transaction that has written the table. It is read whole unless the trigger has seen all of that.
+CREATE FUNCTION ${code}.keep_newcomer(_table regclass, _altered boolean) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _name text := ${code}.newcomer_name(_table);
+  _columns text := ${code}.columns_of(_table, '%I %s');
+  _trigger name := 'switchback_newcomer_' || _table::oid;
+  _fires boolean := (SELECT tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica'
+                     FROM pg_trigger WHERE (tgrelid, tgname) = (_table, _trigger));
+  _ids uuid[];
+BEGIN
+  IF _fires IS NULL THEN
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s.newcomer_written()',
+                   _trigger, _name, ${moveName});
+  END IF;
+  IF row_security_active(_table) OR _fires AND NOT _altered AND (
+       SELECT min(hashtext(columns)) = hashtext(_columns) AND max(hashtext(columns)) = hashtext(_columns)
+       FROM ${move}.newcomers WHERE relation = _name) IS NOT FALSE THEN
+    RETURN;
+  END IF;
+  EXECUTE format($sql$
+    WITH differing AS MATERIALIZED (
+      SELECT id, content FROM (SELECT *, row_number() OVER (PARTITION BY columns, content) FROM %1$s WHERE relation = $1) kept
+      FULL JOIN (SELECT *, row_number() OVER (PARTITION BY content) FROM (SELECT $2, ROW(t.*)::text, true FROM %2$s t) r(columns, content, there)) held
+      USING (columns, content, row_number) WHERE id IS NULL OR there IS NULL),
+    gone AS (DELETE FROM %1$s WHERE id IN (SELECT id FROM differing) RETURNING id),
+    come AS (INSERT INTO %1$s (relation, columns, content) SELECT $1, $2, content FROM differing WHERE id IS NULL RETURNING id)
+    SELECT ARRAY(TABLE gone UNION ALL TABLE come)$sql$, ${newcomersName}, CASE WHEN pg_partition_root(_table) IS NULL THEN 'ONLY ' ELSE '' END || _name)
+  INTO _ids USING _name, _columns;
+  PERFORM ${code}.post_newcomers(_ids);
+END $switchback$;
+
+CREATE FUNCTION ${code}.forget_gone_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _name text := '';
+  _ids uuid[];
+BEGIN
+  LOOP
+    _name := (SELECT min(relation) FROM ${move}.newcomers WHERE relation > _name);
+    EXIT WHEN _name IS NULL;
+    CONTINUE WHEN to_regclass(_name) IS NOT NULL AND coalesce(pg_partition_root(to_regclass(_name)) = to_regclass(_name), true);
+    WITH gone AS (DELETE FROM ${move}.newcomers WHERE relation = _name RETURNING id) SELECT array_agg(id) INTO _ids FROM gone;
+    PERFORM ${code}.post_newcomers(_ids);
+  END LOOP;
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${move}.newcomer_landed() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.newcomers_due VALUES (coalesce(NEW.relation, OLD.relation)) ON CONFLICT DO NOTHING;
+  RETURN NULL;
+END $switchback$;
+DO $switchback$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ${newcomersName}::regclass) THEN
+    CREATE TRIGGER landed AFTER INSERT OR DELETE ON ${move}.newcomers
+    FOR EACH ROW WHEN (current_setting('switchback.storing', true) <> '') EXECUTE FUNCTION ${move}.newcomer_landed();
+  END IF;
+END $switchback$;
+
+-- The statements that give the table the rows that are kept for it. One that stays is updated, since others may refer to it.
+CREATE FUNCTION ${code}.refilling(_table regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _same text := coalesce((SELECT string_agg(format('t.%1$I = r.%1$I', attname), ' AND ') FROM pg_constraint
+                          JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = _table AND contype = 'p'), 'false');
+  _settings text := (SELECT string_agg(format('%1$I = r.%1$I', attname), ', ') FROM pg_attribute
+                     WHERE attrelid = _table AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attidentity <> 'a');
+BEGIN
+  RETURN ARRAY(
+    SELECT format(statement, _table, format('(SELECT r.* FROM %s g, unnest(ARRAY[g.content::%s]) r WHERE g.relation = %L) r',
+                                            ${newcomersName}, ${code}.newcomer_name(_table), ${code}.newcomer_name(_table)),
+                  _same, _settings, ${code}.columns_of(_table, '%I', true))
+    FROM unnest(ARRAY[
+      'DELETE FROM %1$s t WHERE NOT EXISTS (SELECT FROM %2$s WHERE %3$s)',
+      CASE WHEN _settings IS NOT NULL THEN 'UPDATE %1$s t SET %4$s FROM %2$s WHERE %3$s AND ROW(t.*)::text <> ROW(r.*)::text' END,
+      'INSERT INTO %1$s (%5$s) OVERRIDING SYSTEM VALUE SELECT %5$s FROM %2$s WHERE NOT EXISTS (SELECT FROM %1$s t WHERE %3$s)']) statement
+    WHERE statement IS NOT NULL);
+END $switchback$;
+
+-- As a readmit ends: fills the newcomers whose rows it has brought back, in one statement for their foreign keys' sake.
+-- What their triggers did has come back too.
+CREATE FUNCTION ${code}.refill_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _names text[];
+  _tables oid[];
+  _statement text;
+BEGIN
+  WITH due AS (DELETE FROM ${move}.newcomers_due RETURNING relation)
+  SELECT array_agg(relation), array_remove(array_agg(to_regclass(relation)::oid), NULL) INTO _names, _tables
+  FROM due WHERE relation <> ALL (${code}.member_names());
+  IF _names IS NULL THEN
+    RETURN;
+  END IF;
+  FOR _statement IN
+    SELECT format('%s (%s)', relation, columns) FROM (SELECT DISTINCT relation, columns FROM ${move}.newcomers WHERE relation = ANY (_names)) g
+    WHERE columns <> ${code}.columns_of(to_regclass(relation), '%I %s') OR row_security_active(to_regclass(relation))
+  LOOP
+    RAISE 'make the table % again, with no policy that binds our role', _statement;
+  END LOOP;
+  FOR _statement IN
+    WITH firing AS (
+      SELECT format('ALTER TABLE ONLY %s %%s TRIGGER %I', replace(tgrelid::regclass::text, '%', '%%'), replace(tgname, '%', '%%')) AS altering, tgenabled
+      FROM pg_trigger WHERE coalesce(pg_partition_root(tgrelid), tgrelid) = ANY (_tables) AND NOT tgisinternal AND tgenabled IN ('O', 'A'))
+    SELECT statement FROM (
+      SELECT 1, format(altering, 'DISABLE') FROM firing
+      UNION ALL
+      SELECT 2, 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, part), ', ') || ' SELECT ARRAY['
+                || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY turn) || ']'
+      FROM (SELECT part, turn, row_number() OVER () AS n FROM unnest(_tables) id, unnest(${code}.refilling(id)) WITH ORDINALITY p(part, turn)) parts
+      UNION ALL SELECT 3, 'SET CONSTRAINTS ALL IMMEDIATE'
+      UNION ALL SELECT 4, format(altering, CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END) FROM firing
+      UNION ALL
+      SELECT 5, format('SELECT setval(%1$L, max(%2$I)) FROM %3$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$L), 0)',
+                       sequence, attname, attrelid::regclass)
+      FROM (SELECT attrelid, attname FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0
+              AND atttypid = ANY ('{int2, int4, int8}'::regtype[]) OFFSET 0) a, pg_get_serial_sequence(attrelid::regclass::text, attname) sequence
+      WHERE sequence IS NOT NULL) s(turn, statement)
+    WHERE statement IS NOT NULL ORDER BY turn
+  LOOP
+    EXECUTE _statement;
+  END LOOP;
+EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR data_exception OR syntax_error_or_access_rule_violation THEN
+  RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+    'the restored store cannot take back the rows of its new tables, which are in %s: %s. To go on without them, run DELETE FROM %s.newcomers_due',
+    ${newcomersName}, CASE WHEN SQLSTATE LIKE '22%' THEN 'SQLSTATE ' || SQLSTATE ELSE SQLERRM END, ${moveName});
+END $switchback$;

@@ -1,0 +1,104 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Until amend, anyone may write a moving group's new table, and its rows have two copies. */
+class NewcomerTablesTest {
+    private static final String MIGRATION = """
+            CREATE TABLE payment (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, at timestamptz DEFAULT now(), note json,
+                                  twice int GENERATED ALWAYS AS (id * 2) STORED);
+            CREATE TABLE refund (payment int REFERENCES payment ON DELETE CASCADE, why text) PARTITION BY LIST (payment);
+            CREATE TABLE any_refund (why text, payment int); ALTER TABLE refund ATTACH PARTITION any_refund DEFAULT;
+            CREATE FUNCTION count() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.account SET paid = paid + 1; RETURN NULL; END';
+            CREATE TRIGGER count AFTER INSERT ON payment FOR EACH ROW EXECUTE FUNCTION public.count();
+            INSERT INTO payment (note) VALUES ('null'), ('{ }'); INSERT INTO refund VALUES (1, 'a'), (1, 'a'), (2, 'b')""";
+
+    private MoveRig rig;
+    private Database.Backup emptyNewStore;
+
+    @BeforeEach
+    void start() throws SQLException {
+        rig = MoveRig.ofGroup("CREATE TABLE account (id int PRIMARY KEY, paid int); INSERT INTO account VALUES (1, 0)");
+        rig.next.add(Database.newStore());
+        emptyNewStore = rig.next.getFirst().backUp();
+        rig.start().fill();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void everySessionsWritesOutlastTheOldDiskAndGoOnAfterAmend() throws SQLException {
+        commit(MIGRATION + "; CREATE TABLE scratch AS SELECT 1 AS n");
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit("INSERT INTO payment DEFAULT VALUES; INSERT INTO refund VALUES (3, NULL); DELETE FROM payment WHERE id = 2");
+        commit("UPDATE payment SET note = '1' WHERE id = 1; DELETE FROM refund WHERE ctid = '(0,1)'");
+        commit("TRUNCATE scratch");
+        List<String> rows = rows(rig.old);
+
+        rig.restore(earlier);
+        assertThat(rows(rig.old)).containsExactlyInAnyOrderElementsOf(rows);
+
+        commit("INSERT INTO payment DEFAULT VALUES");
+        assertThat(rig.amend().faults()).isEmpty();
+        commit("INSERT INTO refund VALUES (4, 'c')");
+        assertThat(rows(rig.next.getFirst())).containsExactlyInAnyOrderElementsOf(rows(rig.old));
+        Rig.served(rig.cutOver().wrapped("DELETE FROM payment"));
+        assertThat(rig.remove().old.texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'newcomer'")).isEmpty();
+    }
+
+    @Test
+    void aDiskFromBeforeTheTableWaitsForItsLastForm() throws SQLException {
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit("CREATE TABLE draft AS SELECT 7 AS n, 0 AS spare; CREATE TABLE dropped AS SELECT 1");
+        commit("ALTER TABLE draft DROP spare, ALTER n TYPE text; ALTER TABLE draft RENAME TO final");
+        commit("DROP TABLE dropped");
+
+        earlier.restore();
+        rig.readmit().awaitWaiting("public.final (n text)");
+        rig.old.alter("CREATE TABLE final (n text)");
+
+        assertThat(rig.awaitRoutes().old.texts("TABLE final")).containsExactly("7");
+    }
+
+    @Test
+    void aNewStoreThatWasAwayOrLostItsDiskGetsThemAgain() throws SQLException {
+        String kept = "SELECT content FROM " + Names.of(Fixtures.DATASET).move() + ".newcomers";
+        commit("CREATE TABLE zone AS SELECT 1 AS n");
+        rig.suspend();
+        commit("UPDATE zone SET n = 2");
+        assertThat(rig.catchUp().next.getFirst().texts(kept)).containsExactly("(2)");
+
+        assertThat(rig.restore(emptyNewStore).next.getFirst().texts(kept)).containsExactly("(2)");
+        assertThat(rig.amend().faults()).isEmpty();
+    }
+
+    @Test
+    void aTableThatOurRoleCannotWatchTakesNoRow() throws SQLException {
+        rig.old.alterAsSuperuser("CREATE TABLE theirs (account int REFERENCES account ON DELETE CASCADE); GRANT INSERT ON theirs TO PUBLIC");
+
+        assertThatThrownBy(() -> commit("INSERT INTO theirs VALUES (1)")).hasMessageContaining("one copy");
+    }
+
+    private static List<String> rows(Database store) throws SQLException {
+        return store.rowsOf(List.of("account", "payment", "refund", "scratch"));
+    }
+
+    private void commit(String sql) throws SQLException {
+        try (PortSession session = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+            session.begin().run("SET LOCAL timezone = 'Asia/Tokyo';" + sql).call("before_commit()");
+            session.run("COMMIT");
+        }
+        rig.awaitEntries(0);
+    }
+}
