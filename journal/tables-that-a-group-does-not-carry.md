@@ -15,9 +15,14 @@
 |---|---|
 | Refuse every write until `amend` | A framework's migration makes a table in one transaction and fills it in the next, so it would stop half way. |
 | Amend unasked, after each `CREATE TABLE` | The migration's later steps may rename or retype columns, which `amend` cannot carry for a member. |
-| Let only the sessions that made or altered one write it | Chosen. It does not end the loss for those sessions, whose rows a migration can mostly make again. |
+| Let only the sessions that made or altered one write it | Built first. Those sessions' rows were still lost, and the application got errors until `amend`. |
+| Keep its rows as text in a table of ours that travels | Chosen. No column of it is pinned, and landing, the journal and a readmit needed no change. |
+
+The commit that first writes such a table gives it a trigger, and one that alters it compares it whole. A readmit refills only the tables of which it has brought rows back, so a plain restart
+never writes the text over what bypassed the trigger. The trigger cannot be `ENABLE ALWAYS`, since Django's deferred keys bar that `ALTER TABLE` at the commit.
 
 ## What it costs
 - Before cutover every commit of a moving group calls `before_commit`, also with no block, and one that wrote reads the server's locks. The new store did that already. It was not timed.
-- An application that uses a new table before `amend` gets errors.
+- Until `amend` a new table's rows are written twice in the old store. The text and the idle trigger stay until the move ends. It was not timed.
+- A disk from before such a table's last form stays closed until it is made again, or its rows are given up.
 - Until cutover, each look reads the extensions' tables.

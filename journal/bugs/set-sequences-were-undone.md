@@ -12,6 +12,8 @@ The block's start was the sequence's `START`. Each parcel read every sequence, a
 [The decision](../sequences-across-stores.md#a-value-that-the-application-sets) has the design, in `move_blocks.sql` and `move_loans.sql`. An agent also tells the new store once a second where the old sequences stand,
 a lone new shard keeps its `START`, and a parcel leaves out a sequence that is locked.
 
+The room above a value below zero overflowed `bigint`, which failed every commit after cutover. It is now counted from zero.
+
 ## Cost
 Three small queries a second for each link with a sequence. After cutover each landing reads the old store's sequences. Neither was timed. The move's schema has one more table.
 

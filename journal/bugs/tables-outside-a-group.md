@@ -8,9 +8,9 @@ Independent testers (models). Rows in an extension's table were missing after cu
 Capture, the copy and verification all go by the list of members. A table that is not on it passed each of them in silence.
 
 ## Fix
-The port's commit is refused if its locks show a write to such a table (`move_outsiders.sql`). `plan` and the cutover gate compare extensions' rows in both stores (`ExtensionRows`). [The decision](../tables-that-a-group-does-not-carry.md) has the options.
+The port's commit is refused if its locks show a write to an extension's table (`move_outsiders.sql`). A new table [has two copies](new-tables-had-one-copy.md). `plan` and the cutover gate compare extensions' rows in both stores (`ExtensionRows`). [The decision](../tables-that-a-group-does-not-carry.md) has the options.
 
-**Left open:** what the session that made a table writes there has one copy until `amend`, as has what bypasses the port. An extension's sequence is compared, but may be drawn from after cutover.
+**Left open:** an extension's sequence is compared, but may be drawn from after cutover.
 
 ## Test
 `OutsidersTest`.

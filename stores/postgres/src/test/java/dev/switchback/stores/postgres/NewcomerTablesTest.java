@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class NewcomerTablesTest {
     private static final String MIGRATION = """
             CREATE TABLE payment (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, at timestamptz DEFAULT now(), note json,
-                                  twice int GENERATED ALWAYS AS (id * 2) STORED);
+                                  bare bool GENERATED ALWAYS AS (note IS NULL) STORED);
             CREATE TABLE refund (payment int REFERENCES payment ON DELETE CASCADE, why text) PARTITION BY LIST (payment);
             CREATE TABLE any_refund (why text, payment int); ALTER TABLE refund ATTACH PARTITION any_refund DEFAULT;
             CREATE FUNCTION count() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.account SET paid = paid + 1; RETURN NULL; END';

@@ -102,6 +102,17 @@ class SetSequencesTest {
         }
     }
 
+    @Test
+    void aSequenceBelowZeroStopsNoWriteAndNoReadmit() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(JOBS + """
+                CREATE SEQUENCE low MINVALUE -9 START -9; SELECT nextval('low');
+                CREATE SEQUENCE small AS smallint; GRANT ALL ON small TO PUBLIC""").start().fill()) {
+            Rig.served(rig.cutOver().wrapped("INSERT INTO jobs SELECT FROM nextval('small') a, nextval('small') b"));
+
+            assertThat(insert(rig.restore(rig.backUp(rig.next.getFirst())).rollBack())).isGreaterThan(10);
+        }
+    }
+
     private static MoveRig dataset() throws SQLException {
         return new MoveRig(JOBS, Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"));
     }

@@ -191,6 +191,32 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void andAChangeToAColumnOfAViewOrAPartition() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE pay (id int PRIMARY KEY, unit text, rate int DEFAULT 1) PARTITION BY LIST (id);
+                CREATE TABLE pay_1 PARTITION OF pay (rate DEFAULT 2) DEFAULT; CREATE VIEW paid AS TABLE pay;
+                CREATE AGGREGATE most(int) (SFUNC = int4larger, STYPE = int)""").start().fill()) {
+            String most = "CREATE OR REPLACE AGGREGATE most(int) (STYPE = int, SFUNC = int4";
+            for (List<String> andBack : List.of(
+                    List.of("ALTER TABLE pay_1 ALTER rate SET DEFAULT 3", "ALTER TABLE pay_1 ALTER rate SET DEFAULT 2"),
+                    List.of("ALTER VIEW paid RENAME id TO no", "ALTER VIEW paid RENAME no TO id"),
+                    List.of(most + "smaller)", most + "larger)"))) {
+                rig.old.alter(andBack.getFirst());
+                rig.awaitFault("schema_changed").old.alter(andBack.getLast());
+                rig.awaitNoFault();
+            }
+            rig.old.alter("""
+                    ALTER TABLE pay_1 ALTER unit SET DEFAULT 'EUR', ALTER unit SET NOT NULL; ALTER TABLE pay ALTER rate SET DEFAULT 4;
+                    ALTER VIEW paid RENAME id TO no""");
+
+            Rig.served(rig.amend().cutOver().wrapped("INSERT INTO pay_1 VALUES (1)"));
+
+            assertThat(rig.next.getFirst().texts("SELECT no || unit || rate FROM paid")).containsExactly("1EUR4");
+            assertThatThrownBy(() -> rig.wrapped("UPDATE pay SET unit = NULL")).hasMessageContaining("not-null");
+        }
+    }
+
+    @Test
     void largeObjectsAreRefusedWheneverTheyCome() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(TABLE)) {
             rig.old.alter("SELECT lo_create(7)");

@@ -37,6 +37,8 @@ public record Redefinition(
             "identity of",
             "default of",
             "NOT NULL on",
+            "partition's default of",
+"partition's NOT NULL on",
             "default",
             "NOT NULL",
             "check",

@@ -10,7 +10,6 @@ SELECT o.class, o.id, o.version FROM (
   UNION ALL SELECT tableoid, oid, relnamespace,
                    concat(xmin, ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
                           ARRAY(SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
-                          ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = c.oid ORDER BY adnum),
                           ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid ORDER BY indexrelid))
             FROM pg_class c WHERE relkind IN ('v', 'm', 'S', 'f')
   UNION ALL SELECT tableoid, oid, 0, xmin::text FROM pg_extension
@@ -44,8 +43,13 @@ SELECT format('the publication %I', pubname) FROM pg_publication
 -- name: view_as_fact
 -- As the objects of fact_kinds.sql.
 SELECT 'TABLE', c.relowner, c.relacl, v.definition,
-       CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
-FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', ${code}.printed(c.oid, o.identity)) v(definition)
+       CASE c.relkind WHEN 'v' THEN format('DO %L; CREATE OR REPLACE VIEW %s %s', renaming, o.identity, v.definition) END, NULL
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', ${code}.printed(c.oid, o.identity)) v(definition),
+  format($do$ BEGIN
+    EXECUTE (SELECT concat(string_agg(format('ALTER VIEW %%s RENAME %%I TO %%I;', attrelid::regclass, attname, wanted), '' ORDER BY attnum))
+             FROM pg_attribute JOIN unnest(%L::name[]) WITH ORDINALITY wanted ON ordinality = attnum
+             WHERE attrelid = to_regclass(%L) AND attname <> wanted);
+  END $do$, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum), o.identity) renaming
 WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)
 
 -- name: parts_of_views

@@ -4,7 +4,7 @@
 CREATE VIEW ${code}.triggers AS
   SELECT g.oid, g.xmin::text AS changed_by, g.tgenabled = 'A' AS armed
   FROM ${state}.state s, unnest(s.tables) t(name), pg_trigger g
-  WHERE g.tgrelid = to_regclass(t.name) AND g.tgname LIKE '%switchback\_%';
+  WHERE g.tgrelid = to_regclass(t.name) AND g.tgname ~ 'switchback_(?!newcomer_)';
 
 -- A dump, or a copy of the database, carries the row of boot, and may be restored while the server runs. So is_at_home says in which
 -- table and database that row counts. It is a function, because a dump restores those before any row, and no snapshot hides one.

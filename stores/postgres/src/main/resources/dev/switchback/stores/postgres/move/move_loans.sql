@@ -132,7 +132,7 @@ BEGIN
       FROM ${code}.blocks() b JOIN pg_sequence ON seqrelid = name::regclass, ${code}.place_of(name) at,
         LATERAL (SELECT least((most - greatest(at, 0)) / 4, greatest(1000000000, at)) / seqincrement * seqincrement) g(gap)
       WHERE (at < start OR gap / seqincrement >= 1000000
-                           AND at - start > CASE WHEN ${movesWhole} THEN 0 ELSE least(100000000, (most - start) / 8) END)
+                           AND at::numeric - start > CASE WHEN ${movesWhole} THEN 0 ELSE least(100000000, (most - start) / 8) END)
         AND NOT EXISTS (SELECT FROM ${code}.borrowed l WHERE l.name = b.name AND at BETWEEN place AND high));
     INSERT INTO ${move}.loans
     SELECT name, _epoch, was.place, was.called, s.place - 1, _epoch FROM ${code}.shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name)

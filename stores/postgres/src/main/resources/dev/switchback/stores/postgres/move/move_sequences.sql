@@ -42,7 +42,7 @@ BEGIN
   IF EXISTS (SELECT FROM ${move}.links, unnest(peer_sequences, _peer) s(known, told)
              WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
     PERFORM ${code}.note_sequences(_link, ARRAY(
-      SELECT _peer[n] + CASE WHEN _peer[n] < start THEN 0 ELSE least(1000, greatest(most - _peer[n], 0) / 256) END
+      SELECT _peer[n] + CASE WHEN _peer[n] < start THEN 0 ELSE least(1000, greatest(most - greatest(_peer[n], 0), 0) / 256) END
       FROM ${code}.blocks() ORDER BY n));
   ELSE
     PERFORM ${code}.keep_ahead_of(_peer);
@@ -71,7 +71,7 @@ END $switchback$;
 -- A new store that is lost may have given out more values since the last that it reported.
 CREATE FUNCTION ${code}.with_unreported(_known bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM ${code}.blocks() ORDER BY n);
+  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - greatest(_known[n], 0), 0) / 256) FROM ${code}.blocks() ORDER BY n);
 END $switchback$;
 
 -- When the new store is given up, and again when another is attached, which advance_sequences has just taken that much further.
@@ -97,7 +97,7 @@ BEGIN
   ELSE
     -- The last second's draws may have been told to nobody.
     _targets := ARRAY(
-      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - known, 0) / 256)::bigint
+      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
       FROM unnest(${sequences}, _past) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
   END IF;
   FOR _name, _value IN

@@ -108,8 +108,8 @@ SELECT pg_get_viewdef(oid) FROM (${pins}) p WHERE pinned IN (?, 'old') ORDER BY 
 SELECT bool_and(kind = 'partition' AND was IS NULL) IS TRUE FROM ${code}.redefined WHERE unsettled
 
 -- name: to_plan
--- The columns are compared as the record's fields.
-SELECT holder, kind, name, definition, unmake, root FROM ${code}.facts()
+-- The columns are compared as the record's fields. Not as they are known, since with no move the mark leaves some out.
+SELECT holder, kind, name, definition, unmake, root FROM ${code}.read_facts() read, unnest(read.facts)
 WHERE definition IS NOT NULL AND kind NOT IN ('column', 'blind spots') ORDER BY holder, kind, name
 
 -- name: agree_as_planned

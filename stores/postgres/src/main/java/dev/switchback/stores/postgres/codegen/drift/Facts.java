@@ -82,6 +82,7 @@ public record Facts(Blueprint blueprint) {
     public String functions(Session session) {
         SqlTemplate base = withKinds(blueprint.keys().names().template())
                 .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("moving", blueprint.move() != null)
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
                 .with("guard", Sql.literal(TriggerGuard.AS_PRINTED))
                 .with("boundGuard", Sql.literal(new TrustCode(blueprint.keys().names()).boundGuardPattern()))

@@ -112,7 +112,7 @@ BEGIN
   INTO facts, objects, words;
 END $switchback$;
 
--- Moves whenever read_facts could give something else, and unlike that takes no lock and prints nothing.
+-- Moves whenever read_facts could give something else that matters, and unlike that takes no lock and prints nothing.
 CREATE FUNCTION ${code}.catalog_mark(_objects oid[], _words name[]) RETURNS text LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off SET max_parallel_workers_per_gather = 0 AS $switchback$
 DECLARE
@@ -124,7 +124,8 @@ DECLARE
   _others oid[];
 BEGIN
   -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
-  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition) || _top,
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition
+                                                                                    OR ${moving} AND (relkind IN ('v', 'm') OR relkind IN ('r', 'p') AND relispartition)) || _top,
          sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
          CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM ${state}.boot) END
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
@@ -286,9 +287,9 @@ FROM marked WHERE purpose IN ('record', 'mapping', 'capture')
 
 -- name: inherit
 -- New functions settle no definition but those of the columns, for which they were made.
--- Those of format 5 knew no parts of views. environment.sql finds any that they let pass.
+-- Those of format 5 knew no parts of views, partitions and aggregates. environment.sql finds any of a view's that they let pass.
 DELETE FROM ${code}.agreed WHERE NOT (
-  starts_with(kind, 'view''s ') AND (SELECT prosrc !~ 'view''''s ' FROM pg_proc WHERE oid = to_regproc(${oldCodeName} || '.read_facts')) IS TRUE
+  kind LIKE '%''s %' AND (SELECT prosrc !~ 'view''''s ' FROM pg_proc WHERE oid = to_regproc(${oldCodeName} || '.read_facts')) IS TRUE
   OR kind = 'blind spots' OR kind = 'column' OR kind IN (${ofAColumn})
   AND (holder, name) NOT IN (SELECT holder, name FROM ${oldCode}.agreed WHERE kind = 'column'));
 INSERT INTO ${code}.agreed SELECT * FROM ${oldCode}.agreed a
