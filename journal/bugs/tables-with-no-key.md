@@ -19,6 +19,8 @@ Independent testers (models).
 An enum's text cannot be indexed without a function of ours, which would have to outlive each swap of the functions. Keying by a nullable unique column would make all its nulls one record.
 Rows are found before they are changed, because storing runs in the user's time zone, where their text differs. The first pairing never ran: it asked for a column outside the key, and here all are in it.
 
+An independent tester (a model) found the first commit of 15,000 single inserts to take 36 s. Each deferred event passed over all their index entries, and now passes over none.
+
 ## Cost
 An insert writes and deletes one more row of ours. A landing that deletes plans two to four more statements. Neither was timed.
 

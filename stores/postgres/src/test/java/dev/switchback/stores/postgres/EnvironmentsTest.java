@@ -39,6 +39,8 @@ class EnvironmentsTest {
                     "ALTER ROLE web RESET app.tenant",
                     "ALTER ROLE web BYPASSRLS",
                     "ALTER ROLE web NOBYPASSRLS",
+                    "GRANT marked TO web",
+                    "REVOKE marked FROM web",
                     "REVOKE readers FROM web",
                     "REVOKE TEMPORARY ON DATABASE {db} FROM PUBLIC",
                     "ALTER DEFAULT PRIVILEGES FOR ROLE switchback IN SCHEMA public REVOKE SELECT ON TABLES FROM application",
@@ -83,7 +85,7 @@ class EnvironmentsTest {
     private static MoveRig withRoles(MoveRig rig) throws SQLException {
         rig.next.add(Database.newStore());
         for (Database store : List.of(rig.old, rig.next.getFirst())) {
-            store.alterAsSuperuser("CREATE ROLE readers; CREATE ROLE web LOGIN IN ROLE readers");
+            store.alterAsSuperuser("CREATE ROLE marked; CREATE ROLE readers; CREATE ROLE web LOGIN IN ROLE readers");
         }
         rig.old.alter("GRANT SELECT ON pay TO readers");
         return rig;

@@ -75,6 +75,20 @@ class KeylessTablesTest {
     }
 
     @Test
+    void aCommitReadsEachInsertOnce() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(VISITS + "CREATE TABLE reads (n bigint PRIMARY KEY)")
+                .start()
+                .fill()) {
+            String many = "FOR n IN 1..100 LOOP INSERT INTO visits VALUES (n); END LOOP;";
+            rig.old.alter("DO $$ BEGIN " + many + "SET CONSTRAINTS ALL IMMEDIATE;" + many
+                    + "INSERT INTO reads SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index WHERE indrelid = '"
+                    + NAMES.code() + ".inserted'::regclass; END $$");
+
+            assertThat(Long.parseLong(rig.old.texts("TABLE reads").getFirst())).isLessThan(1000);
+        }
+    }
+
+    @Test
     void amendRefusesToTakeAwayTheKeyByWhichRowsMove() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(
                         "CREATE TABLE likes (who int NOT NULL, what int NOT NULL); CREATE UNIQUE INDEX one ON likes (who)")

@@ -41,7 +41,8 @@ class NewcomerTablesTest {
     void everySessionsWritesOutlastTheOldDiskAndGoOnAfterAmend() throws SQLException {
         commit(MIGRATION + "; CREATE TABLE scratch AS SELECT 1 AS n");
         Database.Backup earlier = rig.backUp(rig.old);
-        commit("INSERT INTO payment DEFAULT VALUES; INSERT INTO refund VALUES (3, NULL); DELETE FROM payment WHERE id = 2");
+        commit(
+                "INSERT INTO payment DEFAULT VALUES; INSERT INTO refund VALUES (3, NULL); DELETE FROM payment WHERE id = 2");
         commit("UPDATE payment SET note = '1' WHERE id = 1; DELETE FROM refund WHERE ctid = '(0,1)'");
         commit("TRUNCATE scratch");
         List<String> rows = rows(rig.old);
@@ -54,7 +55,8 @@ class NewcomerTablesTest {
         commit("INSERT INTO refund VALUES (4, 'c')");
         assertThat(rows(rig.next.getFirst())).containsExactlyInAnyOrderElementsOf(rows(rig.old));
         Rig.served(rig.cutOver().wrapped("DELETE FROM payment"));
-        assertThat(rig.remove().old.texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'newcomer'")).isEmpty();
+        assertThat(rig.remove().old.texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'newcomer'"))
+                .isEmpty();
     }
 
     @Test
@@ -85,7 +87,8 @@ class NewcomerTablesTest {
 
     @Test
     void aTableThatOurRoleCannotWatchTakesNoRow() throws SQLException {
-        rig.old.alterAsSuperuser("CREATE TABLE theirs (account int REFERENCES account ON DELETE CASCADE); GRANT INSERT ON theirs TO PUBLIC");
+        rig.old.alterAsSuperuser(
+                "CREATE TABLE theirs (account int REFERENCES account ON DELETE CASCADE); GRANT INSERT ON theirs TO PUBLIC");
 
         assertThatThrownBy(() -> commit("INSERT INTO theirs VALUES (1)")).hasMessageContaining("one copy");
     }

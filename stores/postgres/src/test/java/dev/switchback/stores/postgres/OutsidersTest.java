@@ -1,10 +1,8 @@
 package dev.switchback.stores.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A table that a moving group stands for, and does not carry, must not take rows that are then left behind. */

@@ -109,7 +109,19 @@ class SetSequencesTest {
                 CREATE SEQUENCE small AS smallint; GRANT ALL ON small TO PUBLIC""").start().fill()) {
             Rig.served(rig.cutOver().wrapped("INSERT INTO jobs SELECT FROM nextval('small') a, nextval('small') b"));
 
-            assertThat(insert(rig.restore(rig.backUp(rig.next.getFirst())).rollBack())).isGreaterThan(10);
+            assertThat(insert(rig.restore(rig.backUp(rig.next.getFirst())).rollBack()))
+                    .isGreaterThan(10);
+        }
+    }
+
+    @Test
+    void aSequenceThatAnyoneMayUseIsNotLent() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(JOBS + """
+                CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no');
+                CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('jobs_id_seq'); END $$;
+                COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any value will do'""", "jobs")) {
+            assertThat(rig.start().fill().cutOver().old.texts("SELECT nextval('no') || ' ' || draw()"))
+                    .containsExactly("10 10");
         }
     }
 

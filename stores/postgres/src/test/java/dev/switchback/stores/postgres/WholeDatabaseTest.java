@@ -211,7 +211,8 @@ class WholeDatabaseTest {
 
             Rig.served(rig.amend().cutOver().wrapped("INSERT INTO pay_1 VALUES (1)"));
 
-            assertThat(rig.next.getFirst().texts("SELECT no || unit || rate FROM paid")).containsExactly("1EUR4");
+            assertThat(rig.next.getFirst().texts("SELECT no || unit || rate FROM paid"))
+                    .containsExactly("1EUR4");
             assertThatThrownBy(() -> rig.wrapped("UPDATE pay SET unit = NULL")).hasMessageContaining("not-null");
         }
     }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * Describes the shards of a move, by environment.sql.
  *
- * @param tables those that move, as the old store names them
+ * @param tables those that move
  * @param settings those that their definitions can read
  */
 public record Environments(boolean ofAGroup, boolean whole, List<String> tables, List<String> settings) {
@@ -40,7 +40,7 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
                 .with("isOld", isOld)
                 .with("ofAGroup", ofAGroup)
                 .with("whole", whole)
-                .with("tables", Sql.textArray(whole || !isOld ? List.of() : tables))
+                .with("tables", Sql.textArray(whole ? List.of() : tables))
                 .with("zone", Sql.literal(serversZone))
                 .with("partsOfViews", WholeDatabase.partsOf(views, "''"))
                 .with("views", views)

@@ -83,7 +83,6 @@ public record MoveSchema(
             @Nullable Boolean keepOld,
             @Nullable List<String> varying) {}
 
-    /** {@code tables} are the old store's. */
     public Environments environments(List<String> tables) {
         return new Environments(
                 keyColumns.equals(Group.KEY),

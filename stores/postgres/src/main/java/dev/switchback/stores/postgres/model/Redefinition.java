@@ -38,7 +38,7 @@ public record Redefinition(
             "default of",
             "NOT NULL on",
             "partition's default of",
-"partition's NOT NULL on",
+            "partition's NOT NULL on",
             "default",
             "NOT NULL",
             "check",

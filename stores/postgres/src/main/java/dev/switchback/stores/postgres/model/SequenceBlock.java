@@ -154,7 +154,7 @@ public record SequenceBlock(
 
     public static final String LENT =
             "Ids go on with no gap at cutover and rollback. A sequence jumps only if it has little room"
-                    + " left, feeds a table that stays, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
+                    + " left, may feed a table that stays, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
 
     public String noteIfLent() {
         return "If the values of " + name + " jump, it is to about " + start

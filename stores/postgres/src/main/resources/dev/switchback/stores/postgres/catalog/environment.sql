@@ -59,7 +59,9 @@ FROM role r, format('; -- or in the old one: COMMENT ON ROLE %I IS ''switchback:
                (NOT r.rolinherit, 'NOINHERIT', 'INHERIT')) a(held, attribute, opposite)
   WHERE held
   UNION
-  SELECT format('the membership of %s in %s%s', r.rolname, p.rolname, manner), NOT r.rolsuper, ARRAY[p.itself, p.reach],
+  SELECT format('the membership of %s in %s%s', r.rolname, p.rolname, manner), NOT r.rolsuper,
+         -- A view or a policy may ask about a role that has no right of its own.
+         ARRAY[p.itself, CASE WHEN p.oid < 16384 OR p.oid IN (SELECT id FROM concerned) THEN p.reach ELSE r.reach END],
          format('GRANT %I TO %I%s', p.rolname, r.rolname, manner), format(undoing, p.rolname, r.rolname)
   FROM member m JOIN role p ON p.oid = m.roleid,
     LATERAL (VALUES ('', 'REVOKE %I FROM %I'),

@@ -56,12 +56,16 @@ BEGIN
   RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM ${code}.valid_fences) IS TRUE;
 END $switchback$;
 
--- In the old store: whether it fills a column of a table that stays.
+-- In the old store: whether something that stays may draw from it. That is so unless only a moving column is known to.
 CREATE FUNCTION ${code}.feeds_others(_sequence regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN NOT ${movesWhole} AND EXISTS (
-    SELECT FROM pg_depend JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
-    WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence) AND coalesce(pg_partition_root(adrelid), adrelid) <> ALL (${tables}));
+  RETURN NOT ${movesWhole} AND (
+    NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, _sequence, classid) AND refobjid = ANY (${tables}))
+    OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+               WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence)
+                 AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (${tables})) IS NOT TRUE)
+    OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+                 AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = _sequence)) > 0 OR prosrc ~* 'pg_get_serial_sequence')));
 END $switchback$;
 
 -- Not if a block has been used, by this move or an earlier one: after contract the values would run into it.

@@ -88,9 +88,22 @@ public final class GroupCode implements RecordCode {
         List<String> columns = List.of("id", "relation", "columns", "content");
         String id = "(k.k2 ->> 0)::uuid";
         return new Member(
-                newcomers(), columns.size(), newcomers(), "", newcomers(),
-                "ROW(t.*)::text COLLATE \"C\"", "jsonb_build_array(t.id)", "t.id", id, "t.id = " + id, false, false,
-                Sql.columns("", columns), Sql.columns("r.", columns), "content = r.content", List.of());
+                newcomers(),
+                columns.size(),
+                newcomers(),
+                "",
+                newcomers(),
+                "ROW(t.*)::text COLLATE \"C\"",
+                "jsonb_build_array(t.id)",
+                "t.id",
+                id,
+                "t.id = " + id,
+                false,
+                false,
+                Sql.columns("", columns),
+                Sql.columns("r.", columns),
+                "content = r.content",
+                List.of());
     }
 
     private Member describe(MappedTable table) {
@@ -197,7 +210,8 @@ public final class GroupCode implements RecordCode {
         return filled.render(WRITES + "capturing") + "\n" + new GroupPlans(blueprint).triggerFunctions(filled) + "\n"
                 + filled.render(WRITES + (moving ? "in_a_move" : "outside_a_move"))
                 + (moving
-                        ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing") + keepingNewcomers(filled)
+                        ? "\n" + filled.render(WRITES + "truncating") + "\n" + filled.render(KEYLESS + "capturing")
+                                + keepingNewcomers(filled)
                         : "");
     }
 

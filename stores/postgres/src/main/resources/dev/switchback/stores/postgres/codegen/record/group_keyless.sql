@@ -40,8 +40,9 @@ END $switchback$;
 
 -- name: capturing
 -- Those who insert equal rows share a version, and would wait for each other. So they take it only as they commit, and in one order.
-CREATE TABLE ${code}.inserted (xid xid8 NOT NULL DEFAULT pg_current_xact_id(), name text NOT NULL, keys jsonb[] NOT NULL);
-CREATE INDEX ON ${code}.inserted (xid);
+CREATE TABLE ${code}.inserted (
+  xid xid8 NOT NULL DEFAULT pg_current_xact_id(), at timestamptz NOT NULL DEFAULT clock_timestamp(), name text NOT NULL, keys jsonb[] NOT NULL);
+CREATE INDEX ON ${code}.inserted (xid, at);
 ALTER TABLE ${code}.inserted REPLICA IDENTITY FULL;
 
 -- Whether it could put that off. A trigger that stays must see the statements in their order, and a reading of the table
@@ -62,8 +63,12 @@ LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET enable_seqscan = off AS $switchb
 DECLARE
   _keys ${code}.key[];
 BEGIN
+  -- Each row has an event, and no event may pass over the index entries of all the rows that an earlier one took.
+  IF NOT EXISTS (SELECT FROM ${code}.inserted WHERE ctid = NEW.ctid) THEN
+    RETURN NULL;
+  END IF;
   FOR _keys IN
-    WITH taken AS (DELETE FROM ${code}.inserted WHERE xid = pg_current_xact_id() RETURNING name, keys)
+    WITH taken AS (DELETE FROM ${code}.inserted WHERE xid = NEW.xid AND at >= NEW.at RETURNING name, keys)
     SELECT array_agg(key ORDER BY n) FROM (
       SELECT ROW(name, k2)::${code}.key AS key, row_number() OVER (ORDER BY name COLLATE "C", k2) AS n
       FROM taken, unnest(keys) k2 GROUP BY name, k2) numbered
