@@ -10,7 +10,7 @@ Three lists each knew a part of what does not move. None had a role's own settin
 ## Fix
 One description, `environment.sql`, and one comparison in both directions, `Environment`. [The decision](../one-environment.md) has the options and costs.
 
-An independent tester (a model) then found that a role which holds no right, and which a view asks about, was left out. Any membership of a role with rights now counts.
+An independent tester (a model) then found that a role which holds no right, and which a view asks about, was left out. Any membership of a role with rights now counts, and so does a server's own language of text search.
 
 **Left open:** a rollback does not ask, since nothing may bar it and our role cannot alter others. The port refuses such changes after cutover, so this takes SQL that bypasses it.
 

@@ -15,6 +15,8 @@ a lone new shard keeps its `START`, and a parcel leaves out a sequence that is l
 The room above a value below zero overflowed `bigint`, which failed every commit after cutover. It is now counted from zero.
 
 Lists at first lent any sequence that no other table's default used. An independent tester (a model) showed a staying trigger's numbers outgrowing their column. Now a moving column must own it, and nothing else name it.
+That tester also set a sequence that a staying table shared, and both stores gave the same numbers. Such a one now goes back to its block.
+The test failed once: a cutover within a second of the rollback still knew the earlier loan's end, and ended the lower loan at once. The rollback now lowers that note itself.
 
 ## Cost
 Three small queries a second for each link with a sequence. After cutover each landing reads the old store's sequences. Neither was timed. The move's schema has one more table.

@@ -20,6 +20,7 @@ An enum's text cannot be indexed without a function of ours, which would have to
 Rows are found before they are changed, because storing runs in the user's time zone, where their text differs. The first pairing never ran: it asked for a column outside the key, and here all are in it.
 
 An independent tester (a model) found the first commit of 15,000 single inserts to take 36 s. Each deferred event passed over all their index entries, and now passes over none.
+That tester also had `SET level = level - 1` paired by `level`, which gave a staying table's rows the wrong parents. A column now pairs rows only if all its values are still there.
 
 ## Cost
 An insert writes and deletes one more row of ours. A landing that deletes plans two to four more statements. Neither was timed.

@@ -58,7 +58,11 @@ class EnvironmentsTest {
     private void changeTheRolesOfADataset() throws SQLException {
         try (MoveRig rig = withRoles(new MoveRig(TABLE, Json.MAPPER.readTree("{\"pay\": [\"id\"]}")))) {
             rig.old.alterAsSuperuser("ALTER ROLE web SET timezone = 'Asia/Tokyo'");
-            assertThatThrownBy(rig::start).hasMessageContaining("Tokyo");
+            rig.old.alter(named("ALTER DATABASE {db} SET default_text_search_config = german", rig.old));
+            assertThatThrownBy(rig::start).hasMessageContainingAll("Tokyo", "german");
+            rig.next
+                    .getFirst()
+                    .alter(named("ALTER DATABASE {db} SET default_text_search_config = german", rig.next.getFirst()));
 
             rig.old.alterAsSuperuser("COMMENT ON ROLE web IS 'switchback: may differ'");
             assertThat(blockers(rig.start().fill())).isEmpty();

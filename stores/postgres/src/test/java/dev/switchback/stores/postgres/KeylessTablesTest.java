@@ -45,6 +45,24 @@ class KeylessTablesTest {
     }
 
     @Test
+    void aUniqueValueThatPassesToAnotherRowPairsNone() throws SQLException {
+        try (MoveRig rig =
+                MoveRig.ofGroup("""
+                CREATE TABLE grades (level int UNIQUE, title text UNIQUE); INSERT INTO grades VALUES (2, 'clerk'), (3, 'head');
+                CREATE TABLE ranks (level int UNIQUE, title text); INSERT INTO ranks TABLE grades;
+                CREATE TABLE staff (grade int REFERENCES grades (level) ON UPDATE CASCADE, rank int REFERENCES ranks (level) ON UPDATE CASCADE);
+                INSERT INTO staff VALUES (3, 3)""", "grades", "ranks").start().fill().cutOver()) {
+            rig.wrapped("UPDATE ranks SET level = level - 1");
+            assertThat(rig.old.texts("SELECT title FROM staff JOIN ranks ON rank = level"))
+                    .containsExactly("head");
+
+            Rig.served(rig.wrapped("UPDATE grades SET level = level - 1"));
+            assertThat(rig.old.texts("SELECT title FROM staff JOIN grades ON grade = level"))
+                    .containsExactly("head");
+        }
+    }
+
+    @Test
     void rowsThatDifferOnlyInJsonOrAnArrayAreSeparateRecords() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup("""
                 CREATE TABLE events (payload json, tags text[], b bit(2), v varbit, w tsvector, n name, c "char", z timetz, m macaddr8, r daterange)""").start().fill()) {

@@ -73,6 +73,9 @@ class SetSequencesTest {
             assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') || ' ' || (nextval('no') > 1e9)"))
                     .containsExactly("10 true");
             assertThat(rig.old.texts("SELECT nextval('no')")).containsExactly("10");
+
+            rig.next.getFirst().alter("SELECT setval('no', 10)");
+            awaitTrue(rig, rig.next.getFirst(), "SELECT last_value > 1e9 FROM no");
         }
     }
 

@@ -2,10 +2,12 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.SequenceLoans;
+import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 
-/** Calls the functions of move_loans.sql. */
+/** Calls the functions of move_loans.sql and move_blocks.sql. */
 record PostgresSequenceLoans(DatasetShard datasetShard, DatasetShard peer, boolean isOld) implements SequenceLoans {
     private static final String NONE = "{}";
 
@@ -25,6 +27,30 @@ record PostgresSequenceLoans(DatasetShard datasetShard, DatasetShard peer, boole
         } else {
             call("note_loans(?, ?)", handoff.value(), places.text());
             call("borrow_sequences(?)", handoff.value());
+        }
+    }
+
+    void tend(int link, Standing own, Standing ofOld) {
+        SqlTemplate template = datasetShard.names().template();
+        String near = ask(
+                datasetShard,
+                template.render("move/move_blocks#hear_and_tend"),
+                link,
+                own.peerSequences(),
+                ofOld.sequences());
+        String shared = near.equals(NONE) ? NONE : ask(peer, template.render("move/move_blocks#still_drawn"), near);
+        if (!shared.equals(NONE)) {
+            call("return_to_blocks(?::text[])", shared);
+        }
+    }
+
+    /** An earlier release's functions name none. */
+    private static String ask(DatasetShard store, String query, Object... parameters) {
+        try (Session session = store.server().background()) {
+            return session.isTrue(
+                            "SELECT to_regproc(?) IS NOT NULL", store.names().code() + ".tend_sequences")
+                    ? session.texts(query, parameters).getFirst()
+                    : NONE;
         }
     }
 

@@ -152,20 +152,7 @@ public record PostgresSide(
 
     @Override
     public void tendSequences(Standing own, Standing ofOld) {
-        try (Session session = datasetShard.server().background()) {
-            if (session.isTrue(
-                    "SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".tend_sequences")) {
-                session.texts(
-                        datasetShard
-                                .names()
-                                .template()
-                                .fill(
-                                        "SELECT ${code}.hear_sequences(?, ?::bigint[], ?::bigint[]), ${code}.tend_sequences()"),
-                        link,
-                        own.peerSequences(),
-                        ofOld.sequences());
-            }
-        }
+        loans().tend(link, own, ofOld);
     }
 
     @Override

@@ -32,7 +32,7 @@ BEGIN
 END $switchback$;
 
 -- In the new store. One of several shards also goes back to its own turn, which its START has.
-CREATE FUNCTION ${code}.return_to_blocks() RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.return_to_blocks(_names text[] DEFAULT ${sequences}) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _s record;
 BEGIN
@@ -40,7 +40,7 @@ BEGIN
     SELECT name, place, CASE WHEN place < first THEN first ELSE place - (place - first) % seqincrement + 1000 * seqincrement END AS home
     FROM ${code}.blocks() JOIN pg_sequence ON seqrelid = name::regclass, ${code}.place_of(name) place,
       LATERAL (SELECT greatest(start, seqstart)) f(first)
-    WHERE start IS NOT NULL AND name NOT IN (SELECT name FROM ${code}.borrowed)
+    WHERE start IS NOT NULL AND name = ANY (_names) AND name NOT IN (SELECT name FROM ${code}.borrowed)
       AND (place < first OR seqstart >= start AND (place - first) % seqincrement <> 0 AND NOT ${hasOneLink})
   LOOP
     PERFORM pg_advisory_xact_lock(${slotLocks}, _s.name::regclass::integer);
@@ -49,9 +49,13 @@ BEGIN
   END LOOP;
 END $switchback$;
 
-CREATE FUNCTION ${code}.tend_sequences() RETURNS void LANGUAGE plpgsql SET lock_timeout = '50ms' AS $switchback$
+-- Names those that it leaves near the old store's values. Only that store can say whether it still draws them.
+CREATE FUNCTION ${code}.tend_sequences() RETURNS SETOF text LANGUAGE plpgsql SET lock_timeout = '50ms' AS $switchback$
 BEGIN
-  IF (SELECT bool_or(authority AND NOT alone) AND NOT (${hasOneLink} AND bool_and(authority)) FROM ${code}.valid_fences) THEN
+  IF ${hasOneLink} AND (SELECT bool_and(authority AND NOT alone) FROM ${code}.valid_fences) THEN
+    RETURN QUERY SELECT name FROM ${move}.links, unnest(${sequences}, peer_sequences, ${code}.sequences()) s(name, in_old, here)
+                 WHERE NOT ${movesWhole} AND here <= in_old + 1e6 AND name NOT IN (SELECT name FROM ${code}.borrowed);
+  ELSIF EXISTS (SELECT FROM ${code}.valid_fences WHERE authority AND NOT alone) THEN
     PERFORM ${code}.return_to_blocks();
   END IF;
 EXCEPTION WHEN lock_not_available THEN
@@ -85,3 +89,9 @@ EXCEPTION
     -- No event trigger may stop a handoff.
     RETURN;
 END $switchback$;
+
+-- name: hear_and_tend
+SELECT ARRAY(SELECT ${code}.tend_sequences())::text, ${code}.hear_sequences(?, ?::bigint[], ?::bigint[])
+
+-- name: still_drawn
+SELECT ARRAY(SELECT name FROM unnest(?::text[]) name WHERE ${code}.feeds_others(name::regclass))::text

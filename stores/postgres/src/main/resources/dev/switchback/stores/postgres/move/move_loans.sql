@@ -56,12 +56,11 @@ BEGIN
   RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM ${code}.valid_fences) IS TRUE;
 END $switchback$;
 
--- In the old store: whether something that stays may draw from it. That is so unless only a moving column is known to.
+-- In the old store: whether anything but a moving table's default names it.
 CREATE FUNCTION ${code}.feeds_others(_sequence regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN NOT ${movesWhole} AND (
-    NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, _sequence, classid) AND refobjid = ANY (${tables}))
-    OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+    EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
                WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence)
                  AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (${tables})) IS NOT TRUE)
     OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
@@ -84,7 +83,10 @@ BEGIN
            coalesce(pg_sequence_last_value(seqrelid), seqstart) low,
            LATERAL (SELECT low + (seqmax / 2 - low / 2) / seqincrement * seqincrement) half(high)
       WHERE seqmax = start - 1 AND peer_sequences[n] = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE
-        AND NOT ${code}.feeds_others(seqrelid));
+        AND NOT ${code}.feeds_others(seqrelid)
+        -- One that no moving column owns may have any user.
+        AND (${movesWhole} OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
+                                        AND refobjid = ANY (${tables}))));
     DELETE FROM ${move}.loans;
     INSERT INTO ${move}.loans SELECT name, _epoch, was.place, was.called, s.place
     FROM ${code}.shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name);
@@ -125,12 +127,6 @@ BEGIN
       SELECT ROW(name, place, high, start, false)::${code}.shift
       FROM ${code}.borrowed JOIN ${code}.blocks() USING (name))) was
     WHERE was.name = l.name;
-    -- Or the old store's next readmit would step over the loan again.
-    UPDATE ${move}.links SET peer_sequences = ARRAY(
-      SELECT CASE WHEN (returned_at, high) = (_epoch, peer_sequences[n]) THEN place - (NOT called)::integer
-                  ELSE peer_sequences[n] END
-      FROM ${code}.blocks() LEFT JOIN ${move}.loans USING (name) ORDER BY n)
-    WHERE FOUND;
     _shifts := ARRAY(
       SELECT ROW(name, at, at, CASE WHEN at < start THEN start ELSE at + gap END, false)::${code}.shift
       FROM ${code}.blocks() b JOIN pg_sequence ON seqrelid = name::regclass, ${code}.place_of(name) at,
@@ -145,6 +141,12 @@ BEGIN
       SELECT ROW(name, high + 1, seqmax)::${move}.raised_blocks
       FROM ${move}.loans JOIN pg_sequence ON seqrelid = name::regclass WHERE lent_at = _epoch))
     WHERE FOUND;
+    -- Or the old store's next readmit would step over the loan again, and a lower loan would count as outgrown.
+    UPDATE ${move}.links SET peer_sequences = ARRAY(
+      SELECT CASE WHEN returned_at = _epoch AND (high = peer_sequences[n] OR lent_at = _epoch AND place < peer_sequences[n])
+                  THEN place - (NOT called)::integer ELSE peer_sequences[n] END
+      FROM ${code}.blocks() LEFT JOIN ${move}.loans USING (name) ORDER BY n)
+    WHERE EXISTS (SELECT FROM ${move}.loans WHERE returned_at = _epoch);
   END IF;
   RETURN ARRAY(SELECT l FROM ${move}.loans l WHERE returned_at = _epoch);
 END $switchback$;

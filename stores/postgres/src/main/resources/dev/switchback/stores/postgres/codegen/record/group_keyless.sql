@@ -15,22 +15,29 @@ DECLARE
     FROM (SELECT -1, * FROM unnest(_held) UNION ALL SELECT 1, * FROM unnest(_wanted)) r(sign, k1, k2, held), unnest(held::text[]) e
     GROUP BY k2, ltrim(e, '0123456789') COLLATE "C" HAVING sum(sign * split_part(e, '(', 1)::bigint) <> 0);
   _pairing text;
+  _paired ${code}.lot[];
+  _is_sure boolean;
 BEGIN
   FOREACH _pairing IN ARRAY _m.pairings[:cardinality(_m.pairings) - (current_setting(${updated}, true) IS DISTINCT FROM 'keys')::integer] LOOP
     EXIT WHEN (SELECT min(n) < 0 AND max(n) > 0 FROM unnest(_lots) WHERE becomes IS NULL) IS NOT TRUE;
     EXIT WHEN NOT (${isOld} OR ${code}.holds_keys());
     EXECUTE format(
-      'SELECT array_agg(ROW(k2, held, n, coalesce(becomes, CASE WHEN paired THEN comes END))::%s.lot) FROM (
-         SELECT l.*, tie IS NOT NULL AND count(*) OVER tied = 2 AND sum(n) OVER tied = 0 AS paired,
+      'SELECT array_agg(ROW(k2, held, n, coalesce(becomes, CASE WHEN paired THEN comes END))::%s.lot),
+              bool_and(paired OR n > 0 OR becomes IS NOT NULL OR tie IS NULL AND NOT $2) FROM (
+         SELECT l.*, tie, tie IS NOT NULL AND count(*) OVER tied = 2 AND sum(n) OVER tied = 0 AS paired,
                 min(held) FILTER (WHERE n > 0) OVER tied AS comes
          FROM unnest($1) l LEFT JOIN LATERAL (SELECT %s FROM unnest(ARRAY[l.held::%s]) r) p(tie) ON becomes IS NULL
          WINDOW tied AS (PARTITION BY tie COLLATE "C")) l
-       WHERE NOT (paired AND n > 0)', ${codeName}, _pairing, _m.row_type) INTO _lots USING _lots;
+       WHERE NOT (paired AND n > 0)', ${codeName}, _pairing, _m.row_type)
+    INTO _paired, _is_sure USING _lots, ${code}.ties(ARRAY[_m.name::regclass]) <> '{}';
+    -- If one value has gone for good, the others may have passed from row to row. One may have passed to a row that had
+    -- none, too, which matters if a table that stays would follow it.
+    _lots := CASE WHEN _is_sure THEN _paired ELSE _lots END;
   END LOOP;
   IF EXISTS (SELECT FROM unnest(_lots) WHERE n < 0) THEN
     RETURN QUERY EXECUTE format(
       'SELECT CASE WHEN k.becomes IS NULL THEN ''delete'' ELSE ''update'' END, $1,
-              array_agg(ROW($1, k.k2, (f.place || k.becomes)::text)::%s.record)
+              array_agg(ROW($1, k.k2, (f.place || k.becomes)::text)::%s.record ORDER BY f.place[2]::tid)
        FROM unnest($2) k, LATERAL (SELECT ARRAY[t.tableoid::text, t.ctid::text] FROM %s t WHERE %s AND %s = k.held LIMIT greatest(-k.n, 0)) f(place)
        GROUP BY 1', ${codeName}, _m.source, _m.matches, _m.fields) USING _m.name, _lots;
   END IF;
