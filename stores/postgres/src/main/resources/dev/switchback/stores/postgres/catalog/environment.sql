@@ -136,9 +136,9 @@ FROM pg_default_acl JOIN role maker ON maker.oid = defaclrole LEFT JOIN pg_names
   format(' REVOKE %s ON %s FROM %s', privilege_type, kind, whom) revoking
 
 -- name: letters
--- Which letters have a case, whatever the locale's name. Libraries agree on these.
+-- Which letters have a case, whatever the locale's name. Libraries agree on these. In some encodings they could not be sent.
 SELECT 'the letters that lower, upper, ILIKE and citext know, which LC_CTYPE or the locale decides'::text,
-       upper(sample) || lower(sample), true, '{}'::text[], NULL::text,
+       md5(upper(sample) || lower(sample)), true, '{}'::text[], NULL::text,
        format('create the new database with the old one''s locale, which has LC_CTYPE %L', datctype), NULL::text
 FROM pg_database, LATERAL (
   SELECT string_agg(chr(letter), '') FROM unnest('{73,105,201,216,233,248,321,322,916,948,1046,1078}'::integer[]) letter
