@@ -229,7 +229,7 @@ class LateKeysTest {
             Database next = rig.start().fill().cutOver().next.getFirst();
             Database.Backup backup = rig.backUp(next);
             Rig.served(
-                    rig.wrapped("INSERT INTO orders VALUES (1); INSERT INTO lines SELECT generate_series(1, 510), 1"));
+                    rig.wrapped("INSERT INTO orders SELECT generate_series(1, 510); INSERT INTO lines SELECT id, id FROM orders"));
             rig.stopAgent();
             backup.restore();
 
