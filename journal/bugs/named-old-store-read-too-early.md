@@ -18,6 +18,7 @@ Both are in the store and the agent, so they hold for 0.5's routers too.
 
 ## Cost
 After cutover, such a read of the moved tables takes a call to an agent, which asks both stores. Not measured.
+With the new server paused, an independent tester (a model) saw the first such read get `40001` after 8 s, and later ones take 3.3 s. They took 0.1 s before. A paused server may yet show less, so that wait stays.
 
 ## What is left
 If the new store cannot be reached, the read is answered. That is right if the server is down, since it serves nothing until it has all that the old store has. If it is only cut off from the agents, a commit that has landed

@@ -12,6 +12,15 @@ The project's own manual listed the first two. Independent testers (models), and
 | With one controller of three gone, restarting a second stalls control. | Two of three have then been out, and an intact disk looks like an old one. Trusting it could forget a confirmed command, also after a clean stop: see below. |
 | Retyping a column and dropping its old type in one transaction fails on an adopted table. | Our types depend on the column's type, as a view's would. It fails loudly, and changes nothing. |
 
+These were weighed on paper only:
+
+| Bug | Why it stays |
+|---|---|
+| Both stores are restored at once. | No copy of the writes is left. Only the agents' memory could tell of the loss, and that need not outlast the restore. |
+| Data alone is restored with our triggers off. | To the server that is any load with the triggers off, which may be wanted. `verify` finds the difference, and only an operator knows which side is right. |
+| A former primary goes on, or a database is put back. | Direct SQL asks nobody else, so such a server cannot learn that it has a successor. A lease would stop every write when the controllers are down. |
+| An earlier disk lacks a `TRUNCATE` or a load, where the copy has yet to pass. | The change was made before `start`, or past our triggers, so the new store has no copy of it. |
+
 ## What has been tried
 For the disk from before `start`, see [its own entry](unfenced-while-new-store-down.md).
 
