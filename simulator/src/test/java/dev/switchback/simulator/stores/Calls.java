@@ -6,6 +6,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Treats every call of the stores' interfaces alike, so that a new one needs no code here. */
@@ -21,6 +23,10 @@ public final class Calls {
                     // A simulated transaction is one step, so none is ever in the way.
                     if (method.getReturnType() == Fences.Hold.class) {
                         return Fences.Hold.none((Fences) proxy);
+                    }
+                    // No simulated transaction or rule spans links, and no write passes the triggers.
+                    if (Set.of("siblings", "loads").contains(method.getName())) {
+                        return Optional.empty();
                     }
                     // It is calls of two servers, between which anything may happen.
                     if (method.getName().equals("installAfter")) {

@@ -103,6 +103,7 @@ final class Disk {
         Epoch admittedAt = Epoch.NONE;
         Epoch readmit = Epoch.NONE;
         boolean reconciling;
+        boolean doubt = true;
         List<Fence> fences = Stream.generate(Fence::new).limit(Slicing.BUCKETS).toList();
         List<Entry> outbox = new ArrayList<>();
         Progress progress = new Progress();

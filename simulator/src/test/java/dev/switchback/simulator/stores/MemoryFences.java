@@ -5,6 +5,7 @@ import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Optional;
 
@@ -55,6 +56,7 @@ record MemoryFences(MemorySide side) implements Fences {
         Disk.Link link = side.validLink();
         if (link.readmit.equals(epoch) && link.reconciling) {
             link.reconciling = false;
+            link.doubt = false;
             side.server().transactions.emptySlots(side.number());
         }
         return afterwards();
@@ -90,6 +92,9 @@ record MemoryFences(MemorySide side) implements Fences {
                 || ((occasion != Occasion.HANDOFF || (side.move().built && link.progress.isVerified()))
                         && link.progress.isDone(Ranges.Pass.COPY)
                         && side.misfits().isEmpty());
+        if (fit && occasion == Occasion.READMIT) {
+            requireNoOtherInDoubt();
+        }
         if (!fit && occasion == Occasion.CONTRACT) {
             throw MemoryServer.failed("the new store no longer holds every record, so nothing was dropped");
         }
@@ -132,7 +137,17 @@ record MemoryFences(MemorySide side) implements Fences {
 
     @Override
     public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+        if (side.move().links.size() > 1 && validFences().isEmpty() && recordRun(epoch, boot)) {
+            for (Disk.Fence fence : side.link().fences) {
+                fence.authority = false;
+                fence.alone = false;
+            }
+            side.link().doubt = false;
+        }
         if (recordRun(epoch, boot)) {
+            if (side.link().fences.stream().noneMatch(fence -> fence.authority)) {
+                requireNoOtherInDoubt();
+            }
             serveAlone(epoch);
             side.link().readmit = epoch;
             side.link().reconciling = true;
@@ -196,6 +211,7 @@ record MemoryFences(MemorySide side) implements Fences {
         if (!mayRecord(epoch, boot)) {
             return false;
         }
+        side.move().links.values().forEach(each -> each.doubt |= !each.boot.equals(boot));
         if (!link.boot.equals(boot)) {
             link.boot = boot;
             link.admittedAt = epoch;
@@ -204,10 +220,22 @@ record MemoryFences(MemorySide side) implements Fences {
         return true;
     }
 
+    private void requireNoOtherInDoubt() {
+        if (side.move().links.entrySet().stream()
+                .anyMatch(each -> each.getKey() != side.number() && each.getValue().doubt)) {
+            throw new StoreException(
+                    StoreException.Kind.NOT_READY,
+                    StoreException.OTHER_LINKS,
+                    "another link has yet to be reconciled",
+                    null);
+        }
+    }
+
     private void serveAlone(Epoch epoch) {
         Disk.Link link = side.link();
         link.fences.forEach(fence -> fence.set(epoch, true, true));
         link.reconciling = false;
+        link.doubt = false;
         link.outbox.clear();
         new MemoryJournal(side).breakOff();
     }

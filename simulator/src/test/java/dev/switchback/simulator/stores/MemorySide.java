@@ -158,6 +158,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                     link.fences.get(bucket).set(disk().fences.get(bucket).epoch(), true, true);
                 }
                 link.boot = disk().admitted ? disk().boot : "";
+                link.doubt = !disk().admitted;
             }
         }
     }

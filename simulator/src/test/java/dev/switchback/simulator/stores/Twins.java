@@ -43,6 +43,7 @@ public final class Twins implements Stores {
             "Standing.peerSequences",
             "SideLook.fingerprint",
             "Basis.fingerprint",
+            "SideLook.environment",
             "SideLook.number",
             "Look.number",
             "SideLook.totalRecords",

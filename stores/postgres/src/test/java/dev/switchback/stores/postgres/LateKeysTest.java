@@ -228,8 +228,8 @@ class LateKeysTest {
                 CREATE TABLE lines (id integer PRIMARY KEY, of_order integer REFERENCES orders)""")) {
             Database next = rig.start().fill().cutOver().next.getFirst();
             Database.Backup backup = rig.backUp(next);
-            Rig.served(
-                    rig.wrapped("INSERT INTO orders SELECT generate_series(1, 510); INSERT INTO lines SELECT id, id FROM orders"));
+            Rig.served(rig.wrapped(
+                    "INSERT INTO orders SELECT generate_series(1, 510); INSERT INTO lines SELECT id, id FROM orders"));
             rig.stopAgent();
             backup.restore();
 
