@@ -16,7 +16,9 @@ If the firing fails inside a trigger's own write, as the error's context shows, 
 | Fire those that write first | Their text does not tell which do. |
 | A first event of ours that defers all again, which would be exact | Nothing can be put at the head of the queue, except by a write at each transaction's start. |
 
-It costs a savepoint in each commit after cutover and in most landings, which was not timed. In the second try a trigger draws from its sequences again. A chain of over five such triggers may still fail.
+A tester found that the savepoint broke a trigger which compares `xmin` with its transaction's id. So the port sets one only if the store has deferred triggers, and no function there names `xmin` or `xmax`.
+
+It costs that savepoint, and one in most landings, which was not timed. In the second try a trigger draws from its sequences again. A chain of over five such triggers may still fail.
 
 ## Test
 `DeferredRulesTest` and `OrdinaryWorkTest.afterCutoverADeferredRuleWaitsForAllThatADeferredTriggerWrites`.

@@ -25,6 +25,7 @@ record GateEntry(
         boolean old,
         boolean givesAlibis,
         boolean tellsCopies,
+        boolean firesInTurns,
         @Nullable Map<Long, String> containers,
         long gaps,
         @Nullable String passDigest,
@@ -36,7 +37,18 @@ record GateEntry(
     /** For a session to keep, since all share those. */
     GateEntry withoutContainers() {
         return new GateEntry(
-                gate, latch, checksEveryCommit, layout, old, givesAlibis, tellsCopies, null, gaps, passDigest, links);
+                gate,
+                latch,
+                checksEveryCommit,
+                layout,
+                old,
+                givesAlibis,
+                tellsCopies,
+                firesInTurns,
+                null,
+                gaps,
+                passDigest,
+                links);
     }
 
     boolean moving() {

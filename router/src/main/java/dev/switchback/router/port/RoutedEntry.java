@@ -171,6 +171,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public boolean firesInTurns() {
+        return admission.firesInTurns();
+    }
+
+    @Override
     public String sealSql() {
         return sealSql;
     }

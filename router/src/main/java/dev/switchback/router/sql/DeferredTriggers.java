@@ -1,7 +1,6 @@
 package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -13,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeferredTriggers {
     private static final String SAVEPOINT = "SAVEPOINT switchback_fires";
+    private static final String RELEASE = "RELEASE " + SAVEPOINT;
+    private static final String ALL = "SET CONSTRAINTS ALL IMMEDIATE";
     private static final String IN_TURNS = SqlFile.named("fire_in_turns.sql");
 
     /** An error's context quotes the statements that it came from, in any language. */
@@ -22,6 +23,7 @@ final class DeferredTriggers {
     private static final Pattern NO_RULES = Pattern.compile("(?:40|5).*");
 
     private final Upstream server;
+    private final boolean mayTakeTurns;
     private final Consumer<Diagnostic> tell;
     private boolean inTurns;
 
@@ -30,7 +32,8 @@ final class DeferredTriggers {
 
     private @Nullable Diagnostic failure;
 
-    DeferredTriggers(Upstream server, Consumer<Diagnostic> tell) {
+    DeferredTriggers(Upstream server, boolean mayTakeTurns, Consumer<Diagnostic> tell) {
+        this.mayTakeTurns = mayTakeTurns;
         this.server = server;
         this.tell = tell;
     }
@@ -46,9 +49,9 @@ final class DeferredTriggers {
     void fire() {
         inTurns = failure != null;
         failure = null;
-        List<String> statements =
-                new ArrayList<>(inTurns ? List.of("ROLLBACK TO " + SAVEPOINT, IN_TURNS) : List.of(SAVEPOINT));
-        statements.addAll(List.of("SET CONSTRAINTS ALL IMMEDIATE", "RELEASE " + SAVEPOINT));
+        List<String> statements = inTurns
+                ? List.of("ROLLBACK TO " + SAVEPOINT, IN_TURNS, ALL, RELEASE)
+                : mayTakeTurns ? List.of(SAVEPOINT, ALL, RELEASE) : List.of(ALL);
         statements.forEach(sql -> server.run(sql).onNotice(this::notice).onFailure(error -> failure = error));
     }
 
@@ -58,7 +61,8 @@ final class DeferredTriggers {
     }
 
     boolean wasTooEarly() {
-        return !inTurns
+        return mayTakeTurns
+                && !inTurns
                 && failure != null
                 && !NO_RULES.matcher(failure.code()).matches()
                 && INSIDE_A_WRITE.matcher(failure.context()).find();

@@ -122,6 +122,9 @@ public interface Entry {
     /** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
     String outwaitOrphansSql();
 
+    /** In {@link Mode#NEW}: the store has deferred triggers, and no code that could tell if they ran under a savepoint. */
+    boolean firesInTurns();
+
     /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */
     String sealSql();
 

@@ -51,7 +51,7 @@ final class Holder {
 
     void commit() {
         transaction.isHeld = true;
-        seal(new DeferredTriggers(server, ending::notice));
+        seal(new DeferredTriggers(server, transaction.entry.firesInTurns(), ending::notice));
     }
 
     private void seal(DeferredTriggers deferred) {

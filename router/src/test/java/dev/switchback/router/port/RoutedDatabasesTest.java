@@ -224,6 +224,7 @@ class RoutedDatabasesTest {
                 old,
                 true,
                 true,
+                false,
                 Map.of(),
                 0,
                 old ? null : Token.hashOf(pass),

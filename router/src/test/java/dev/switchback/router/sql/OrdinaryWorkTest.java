@@ -157,6 +157,7 @@ class OrdinaryWorkTest extends PortFixture {
                 END $$;
                 CREATE CONSTRAINT TRIGGER post AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post();
                 CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON ledger INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balanced()""");
+        router.firesInTurns = true;
         store.turn("NEW");
         try (RawClient client = client()) {
             assertThat(client.ask("INSERT INTO notes VALUES (1)")).isEqualTo("N:00000 C:INSERT 0 1 Z:I");

@@ -22,6 +22,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
+    volatile boolean firesInTurns;
     final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
     volatile boolean leftBehind;
     volatile int parcelBytes;
@@ -236,6 +237,11 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         @Override
         public String outwaitOrphansSql() {
             return outwaitOrphansSql;
+        }
+
+        @Override
+        public boolean firesInTurns() {
+            return firesInTurns;
         }
 
         @Override

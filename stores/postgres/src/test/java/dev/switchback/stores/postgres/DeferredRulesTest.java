@@ -35,6 +35,19 @@ class DeferredRulesTest {
                 assertThat(session.commit()).hasFieldOrPropertyWithValue("sqlState", "23514");
             }
             assertThat(rig.old.texts("TABLE ledger")).hasSize(8);
+
+            try (PortSession session = new PortSession(rig.next.getFirst(), "next")) {
+                assertThat(session.enter().get("fires_in_turns").asBoolean()).isFalse();
+                rig.next.getFirst().alter("""
+                        CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+                        CREATE TABLE notes ();
+                        CREATE CONSTRAINT TRIGGER noted AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION noted()""");
+                assertThat(session.enter().get("fires_in_turns").asBoolean()).isTrue();
+                rig.next
+                        .getFirst()
+                        .alter("CREATE FUNCTION writer() RETURNS xid LANGUAGE sql AS 'SELECT xmin FROM notes'");
+                assertThat(session.enter().get("fires_in_turns").asBoolean()).isFalse();
+            }
         }
     }
 }

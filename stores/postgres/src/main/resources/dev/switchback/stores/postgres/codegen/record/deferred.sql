@@ -40,3 +40,16 @@ EXCEPTION WHEN OTHERS THEN
   END LOOP;
   EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 END $switchback$;
+
+-- Whether the port is to set a savepoint for that. Rows that are written under one have its id, so code that compares
+-- xmin with the transaction's would miss them.
+CREATE FUNCTION ${code}.may_fire_in_turns() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                 WHERE tginitdeferred AND NOT tgisinternal AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
+END $switchback$;
