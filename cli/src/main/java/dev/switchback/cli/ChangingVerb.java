@@ -80,7 +80,7 @@ abstract class ChangingVerb extends Verb {
         if (ended) {
             return ExitCode.DONE;
         }
-        output().note("the command is committed, but its work has not ended; see 'switchback status'");
+        output().afterword("the command is committed, but its work has not ended; see 'switchback status'");
         return ExitCode.UNKNOWN;
     }
 

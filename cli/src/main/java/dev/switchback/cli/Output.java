@@ -80,6 +80,9 @@ final class Output {
         err.flush();
     }
 
+    /** Says of a result in words what its JSON has in a field. */
+    void afterword(String line) { if (!json) { note(line); } }
+
     void prompt(String question) {
         err.print(question);
         err.flush();

@@ -131,7 +131,7 @@ async function preview(isSecondTry = false) {
   fill('dialog-preview', h('p', { class: invalid ? 'bad' : 'muted' }, invalid?.validationMessage ?? 'Trying it, with no effect…'));
   if (invalid) return;
   const outcome = await send(requestAsked(), true);
-  if (mine !== previews) return;
+  if (mine !== previews || !page) return;
   const ended = asking.command.verb === 'cutover' && outcome.reply?.changed ? anchored(page.sessions) : [];
   fill('dialog-preview', described(outcome, true, '', ended));
   byId('dialog-confirm').disabled = !outcome.reply?.changed;
