@@ -20,4 +20,4 @@ A founder counts as having kept running from the start of its Raft, since its di
 Control waits about 10 s in this case.
 
 ## What failed on the way
-At first the 10 s held also while every member answered. Three controllers on one busy core then gave their first election up in 7 starts of 7, and were ready after 35 to 55 s. They now have 40 s.
+At first the 10 s held also while every member answered. Three controllers on one busy core then gave their first election up in 7 starts of 7, and were ready after 35 to 55 s. They now have 20 s, and the next try is [more patient](founding-never-ready.md).

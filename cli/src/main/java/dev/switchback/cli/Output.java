@@ -81,7 +81,11 @@ final class Output {
     }
 
     /** Says of a result in words what its JSON has in a field. */
-    void afterword(String line) { if (!json) { note(line); } }
+    void afterword(String line) {
+        if (!json) {
+            note(line);
+        }
+    }
 
     void prompt(String question) {
         err.print(question);

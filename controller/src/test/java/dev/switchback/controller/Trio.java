@@ -61,7 +61,13 @@ public final class Trio implements AutoCloseable {
             urls.add(URI.create("http://127.0.0.1:" + freePort()));
             peers.put(name(member), "127.0.0.1:" + freePort());
         }
-        starting.accept(this);
+        try {
+            starting.accept(this);
+        } catch (RuntimeException | AssertionError failed) {
+            // A controller that outlived its folder would end the process.
+            close();
+            throw failed;
+        }
     }
 
     /** Below the range of outgoing connections, which could take the port while its controller is stopped. */
@@ -127,7 +133,7 @@ public final class Trio implements AutoCloseable {
         return follower;
     }
 
-    private Seat seat(int member) {
+    public Seat seat(int member) {
         return running.get(member).seat();
     }
 

@@ -29,7 +29,7 @@ public final class Membership {
     private final Impasse leaderless = new Impasse(Duration.ofSeconds(10));
 
     /** With every member there, an election that takes long is most likely on a busy machine. */
-    private final Impasse leaderlessWithAll = new Impasse(Duration.ofSeconds(40));
+    private final Impasse leaderlessWithAll = new Impasse(Duration.ofSeconds(20));
 
     /** Longer than the leader waits before it tries a new term, which costs no vote. */
     private final Impasse leftBehind = new Impasse(LeftOutVoters.LIMIT.multipliedBy(2));

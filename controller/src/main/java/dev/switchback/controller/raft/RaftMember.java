@@ -76,6 +76,7 @@ public final class RaftMember implements AutoCloseable {
             Path dir,
             Replica replica,
             int entriesPerSnapshot,
+            boolean patient,
             @Nullable NodeTls tls)
             throws IOException {
         List<RaftPeer> peers = generation.founders().containsKey(id)
@@ -95,7 +96,7 @@ public final class RaftMember implements AutoCloseable {
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))
                 .setGroup(RaftGroup.valueOf(group, peers))
-                .setProperties(RaftSettings.of(NetUtils.createSocketAddr(address), dir, entriesPerSnapshot))
+                .setProperties(RaftSettings.of(NetUtils.createSocketAddr(address), dir, entriesPerSnapshot, patient))
                 .setParameters(parameters)
                 .setOption(RaftStorage.StartupOption.FORMAT)
                 .setStateMachine(applier)

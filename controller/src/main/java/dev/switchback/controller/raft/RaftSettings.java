@@ -17,16 +17,17 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties of(InetSocketAddress address, Path dataDir, int entriesPerSnapshot) {
+    /** A {@code patient} member waits longer for votes and replies. The least timeout sets the heartbeats, so it is the same for all. */
+    static RaftProperties of(InetSocketAddress address, Path dataDir, int entriesPerSnapshot, boolean patient) {
         RaftProperties settings = new RaftProperties();
         GrpcConfigKeys.Server.setHost(settings, address.getHostString());
         GrpcConfigKeys.Server.setPort(settings, address.getPort());
         RaftServerConfigKeys.setStorageDir(settings, List.of(dataDir.toFile()));
 
         RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(400));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(800));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(patient ? 5000 : 800));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(400));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(patient ? 5000 : 400));
         // By default a pause of 60 s closes the server for good, and a leader that stepped down sits out 10 s.
         RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, millis(800));

@@ -37,6 +37,9 @@ public final class Seat implements AutoCloseable {
     private volatile boolean keptRunning;
     private volatile boolean closed;
 
+    /** It ended before this controller had caught up, perhaps because votes take longer here than Raft waited. */
+    private volatile boolean lastRunFailed;
+
     private record Run(
             String id,
             Contents disk,
@@ -119,6 +122,7 @@ public final class Seat implements AutoCloseable {
                     folder.begin(id, origin),
                     replica,
                     entriesPerSnapshot,
+                    lastRunFailed,
                     config.tls());
             raft.whenStopped(stop -> stoppedByItself(id, stop));
             run = new Run(id, Contents.NOTHING, generation, raft);
@@ -144,6 +148,7 @@ public final class Seat implements AutoCloseable {
         RaftMember raft = left.raft();
         if (raft != null) {
             LOG.info("{} leaves its group", id);
+            lastRunFailed = !caughtUp();
             run = new Run(id, Contents.NOTHING, left.generation(), null);
             breakingOnFailure(() -> {
                 raft.close();

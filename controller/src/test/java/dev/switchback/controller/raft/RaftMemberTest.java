@@ -44,7 +44,8 @@ class RaftMemberTest {
     @BeforeEach
     void startAlone(@TempDir Path dir) throws IOException {
         String address = "127.0.0.1:" + port;
-        raft = RaftMember.start(id, address, new Generation(1, group, Map.of(id, address)), dir, replica, 1000, null);
+        raft = RaftMember.start(
+                id, address, new Generation(1, group, Map.of(id, address)), dir, replica, 1000, false, null);
         Trio.eventually(raft::leads, leads -> leads);
     }
 
@@ -123,17 +124,17 @@ class RaftMemberTest {
         Map<String, String> voters =
                 Map.of("a_1", "127.0.0.1:" + Trio.freePort(), "b_1", "127.0.0.1:" + Trio.freePort());
         Generation pair = new Generation(1, UUID.randomUUID(), voters);
-        try (RaftMember a =
-                        RaftMember.start("a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000, null);
-                RaftMember b =
-                        RaftMember.start("b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000, null)) {
+        try (RaftMember a = RaftMember.start(
+                        "a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000, false, null);
+                RaftMember b = RaftMember.start(
+                        "b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000, false, null)) {
             Trio.eventually(() -> a.leads() || b.leads(), led -> led);
             RaftMember leader = a.leads() ? a : b;
             String address = voters.get(leader == a ? "b_1" : "a_1");
             (leader == a ? b : a).close();
 
             try (RaftMember successor =
-                    RaftMember.start("c_1", address, pair, dir.resolve("c"), new Replica(), 1000, null)) {
+                    RaftMember.start("c_1", address, pair, dir.resolve("c"), new Replica(), 1000, false, null)) {
                 assertThatThrownBy(() -> leader.commit(defining("lonely"))).isInstanceOf(ProblemException.class);
                 assertThat(successor.leaderId()).isNull();
             }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledLeaderTest {
     private static final String SENDING = GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST;
     private static final String RECEIVING = "RaftServerImpl.appendEntries";
+    private static final String VOTING = "RaftServerImpl.requestVote";
     private static final String REPLYING = "RaftServerImpl.appendEntries.logComplete";
 
     @TempDir
@@ -38,6 +40,7 @@ class StalledLeaderTest {
     void leaveRatisAlone() {
         CodeInjectionForTesting.remove(SENDING);
         CodeInjectionForTesting.remove(RECEIVING);
+        CodeInjectionForTesting.remove(VOTING);
         CodeInjectionForTesting.remove(REPLYING);
     }
 
@@ -131,6 +134,24 @@ class StalledLeaderTest {
     }
 
     @Test
+    void votesThatTakeASecondStillElectALeader() {
+        CodeInjectionForTesting.put(VOTING, (voter, _, _) -> {
+            if (isOurs(voter)) {
+                new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, 1, TimeUnit.SECONDS)
+                        .join();
+            }
+            return true;
+        });
+        try (Trio trio = Trio.stopped(dir)) {
+            IntStream.range(0, 3).forEach(trio::start);
+            eventually(() -> Census.generationOf(trio.seat(0).presence()), number -> number > 1);
+
+            trio.define("main");
+        }
+    }
+
+    @Test
     void twoFoundersGoOnWhenTheLeaderDiesBeforeOneHasAnEntry() {
         AtomicReference<String> slow = new AtomicReference<>();
         CodeInjectionForTesting.put(SENDING, (sender, _, args) -> {
@@ -181,7 +202,7 @@ class StalledLeaderTest {
 
     private RaftMember start(String id, Generation generation) throws IOException {
         String address = generation.founders().get(RaftIds.nameOf(id) + "_1");
-        return RaftMember.start(id, address, generation, dir.resolve(id), new Replica(), 1000, null);
+        return RaftMember.start(id, address, generation, dir.resolve(id), new Replica(), 1000, false, null);
     }
 
     private static String address() {
