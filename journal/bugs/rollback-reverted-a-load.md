@@ -26,3 +26,7 @@ A check constraint would refuse such a value as it is loaded, but the applicatio
 
 ## What is left
 A rollback that comes with a readmit, or whose new store is silent, carries nothing: only a store that serves can send its records again.
+
+## What a tester then found
+An independent tester (a model) left the load's transaction open. No mark showed it, the rollback went on, and `--all` dropped the rows. A rollback now waits for whoever has changed one of our triggers.
+A load that permuted 1,200 unique values was mended 500 at a time, and never fitted. A chunk of 5,000 now goes as one transaction. A larger permutation still stalls, and why no refusal showed was not traced.

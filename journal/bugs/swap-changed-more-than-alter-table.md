@@ -28,3 +28,6 @@ Making the younger keys again too would keep the order, but lock and scan furthe
 An identity's sequence is still made anew. PostgreSQL has no statement that gives it to another column, and it always shares its table's schema, so it cannot stay behind under its name.
 If each table kept its own, a `nextval` that had waited for the swap would draw from the wrong one, and an id would repeat. The error is the lesser harm.
 The order of keys is kept only where our role owns the table that they refer to.
+
+## What a tester then found
+The refusal also met an append-only audit log, as an independent tester (a model) showed. It now applies only where the `regclass` is in a unique key. Such a log keeps the earlier number.

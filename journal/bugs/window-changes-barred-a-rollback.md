@@ -30,3 +30,6 @@ Leaving it on the new table keeps its rows, but not past `--all`, and not if it 
 
 ## What is left
 A renamed table, a renamed key column and a generated column. A function is not made again if other objects use it.
+
+## What a tester then found
+An independent tester (a model) showed two faults of this fix. A function with `BEGIN ATOMIC` failed the swap's script, which the driver no longer split. The view was refreshed in UTC, and not in the user's zone.

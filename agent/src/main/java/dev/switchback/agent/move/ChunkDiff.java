@@ -46,6 +46,11 @@ record ChunkDiff(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSourc
         return differences;
     }
 
+    /** Mends all of the chunk in one transaction, since records that have traded unique values fit only together. */
+    Map<List<String>, String> differencesAsOne(@Nullable List<String> from, @Nullable List<String> upto) {
+        return examine(new Digests(ends).unequal(from, upto));
+    }
+
     private Map<List<String>, String> examine(List<List<String>> keys) {
         Map<List<String>, String> found = compare(keys);
         List<List<String>> unfit = found.entrySet().stream()

@@ -137,10 +137,10 @@ final class LinkSteps {
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         ends.drain(from);
+        refreshes.repeatIn(List.of(to));
         if (from.equals(next)) {
             new LoadCarrier(ends, dataset, attempt).carry();
         }
-        refreshes.repeatIn(List.of(to));
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
             requireAt(from.fences().close(epochs, attempt), epochs);

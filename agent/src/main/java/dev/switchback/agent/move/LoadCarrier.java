@@ -53,6 +53,7 @@ record LoadCarrier(Ends ends, DatasetOrders orders, LockAttempt attempt) {
     }
 
     private void carry(Loads loads) {
+        loads.requireNoneOpen();
         Standing standing = loads.uncarried().flatMap(_ -> serving()).orElse(null);
         if (standing == null) {
             return;
@@ -62,6 +63,7 @@ record LoadCarrier(Ends ends, DatasetOrders orders, LockAttempt attempt) {
         long before = Long.MAX_VALUE;
         while (true) {
             ends.next().side().armTriggers(orders, attempt);
+            loads.requireNoneOpen();
             Optional<Loads.Uncarried> due = loads.uncarried();
             if (due.isEmpty()) {
                 return;
@@ -89,7 +91,7 @@ record LoadCarrier(Ends ends, DatasetOrders orders, LockAttempt attempt) {
             Contents.Digest chunk = ends.old().contents().digest(from, upto, CHUNK_RECORDS);
             Set<List<String>> keys = new Digests(ends).agreeOn(from, chunk)
                     ? Set.of()
-                    : repair.differences(from, chunk.ends()).keySet();
+                    : repair.differencesAsOne(from, chunk.ends()).keySet();
             if (!keys.isEmpty()) {
                 left = new Left(
                         left.count() + keys.size(),

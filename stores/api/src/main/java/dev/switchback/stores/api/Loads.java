@@ -14,6 +14,9 @@ public interface Loads {
      */
     record Uncarried(String mark, @Nullable List<String> after) {}
 
+    /** Fails as contended while one has yet to commit, and so to show. */
+    void requireNoneOpen();
+
     Optional<Uncarried> uncarried();
 
     /** The stores agree up to this key, or throughout if there is none. */

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,24 @@ class MoveWayBackTest {
             (removing ? rig.beginDetach(true) : rig.beginHandoff(true)).awaitRoutes();
 
             assertThat(rig.old.texts("SELECT boss FROM staff")).hasSize(600).containsOnly("600");
+        }
+    }
+
+    @Test
+    void anOpenLoadIsAwaitedAndMayTradeUniqueValues() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(
+                        "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE NOT NULL); INSERT INTO items SELECT n, n FROM generate_series(1, 600) n");
+                Connection loader = rig.start().fill().cutOver().next.getFirst().connectOwner()) {
+            Database.execute(
+                    loader,
+                    "BEGIN;" + WayBackTest.load("items", "code = -code")
+                            + WayBackTest.load("items", "code = 601 - id"));
+
+            rig.beginHandoff(true).awaitWaiting("with our triggers off");
+            Database.execute(loader, "COMMIT");
+
+            assertThat(rig.awaitRoutes().old.texts("SELECT id + code FROM items"))
+                    .containsOnly("601");
         }
     }
 

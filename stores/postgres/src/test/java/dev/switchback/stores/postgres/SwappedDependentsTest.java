@@ -38,6 +38,7 @@ class SwappedDependentsTest {
                 CREATE VIEW above AS TABLE ids; CREATE MATERIALIZED VIEW unfilled AS TABLE above WITH NO DATA;
                 CREATE FUNCTION newest() RETURNS orders LANGUAGE sql AS 'TABLE orders'; REVOKE ALL ON FUNCTION newest FROM PUBLIC;
                 CREATE FUNCTION tally() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM plain);
+                DO $$ BEGIN EXECUTE 'CREATE FUNCTION tally_all() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM orders; END'; END $$;
                 CREATE POLICY busy ON shops USING (id IN (SELECT shop FROM plain));
                 CREATE RULE closing AS ON UPDATE TO shops DO ALSO DELETE FROM orders WHERE shop = old.id""";
         rig.migrate(rig.draft(WIDEN)).database.alter(dependents);
@@ -95,9 +96,31 @@ class SwappedDependentsTest {
     }
 
     @Test
+    void aLogThatNobodyMayUpdateBarsNothing() throws SQLException {
+        rig.database.alter(
+                "CREATE TABLE trail AS SELECT 'orders'::regclass; REVOKE UPDATE ON trail FROM CURRENT_USER, clerk");
+
+        assertThat(rig.migrate(rig.draft(WIDEN)).database.texts("SELECT pg_typeof(id) FROM orders"))
+                .containsOnly("bigint");
+    }
+
+    @Test
+    void aMaterializedViewIsFilledInTheUsersZone() throws SQLException {
+        String inTokyo =
+                "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = %L', current_database(), 'Asia/Tokyo'); END $$";
+        try (Rig local = new Rig(SCHEMA + inTokyo, Json.MAPPER.readTree("{\"orders\": [\"id\"]}")).adopt()) {
+            local.migrate(local.draft(WIDEN))
+                    .database
+                    .alter("CREATE MATERIALIZED VIEW zones AS SELECT current_setting('TimeZone') FROM orders");
+
+            assertThat(local.rollBack().database.texts("TABLE zones")).containsOnly("Asia/Tokyo");
+        }
+    }
+
+    @Test
     void planNamesAListThatCannotFollow() throws SQLException {
         rig.database.alter(
-                "CREATE TABLE watched AS SELECT 'orders'::regclass; REVOKE UPDATE ON watched FROM CURRENT_USER, clerk");
+                "CREATE TABLE watched (subject regclass PRIMARY KEY); INSERT INTO watched VALUES ('orders'); REVOKE UPDATE ON watched FROM CURRENT_USER, clerk");
 
         assertThatThrownBy(() -> rig.rehearse(rig.draft(WIDEN))).hasMessageContaining("watched holds");
     }

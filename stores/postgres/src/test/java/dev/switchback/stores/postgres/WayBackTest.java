@@ -107,6 +107,17 @@ class WayBackTest {
     }
 
     @Test
+    void aRemovalWaitsForAnOpenLoadAndCarriesIt() throws SQLException {
+        rig.migrate(rig.draft(SPLIT)).impatient();
+        try (Connection loader = rig.database.connectOwner()) {
+            Database.execute(loader, "BEGIN;" + load("totals", "total = 5"));
+            assertThatThrownBy(rig::discard).isInstanceOf(StoreException.class);
+            Database.execute(loader, "COMMIT");
+        }
+        assertThat(rig.upgrade().database.texts("SELECT total FROM orders")).containsOnly("5");
+    }
+
+    @Test
     void soDoesItAfterARestoreFromADump() throws Exception {
         rig.migrate(rig.draft(SPLIT)).database.alter(load("totals", "total = 5"));
         rig.database.dumpFor("").restore();

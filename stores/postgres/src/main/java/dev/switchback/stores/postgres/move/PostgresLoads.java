@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.codegen.capture.UntriggeredWrites;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.shard.OpenLoads;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills in move_loads.sql. */
 record PostgresLoads(DatasetShard datasetShard, int link) implements Loads {
+
+    @Override
+    public void requireNoneOpen() {
+        try (Session session = datasetShard.server().brief()) {
+            OpenLoads.requireNone(session, datasetShard.names());
+        }
+    }
 
     @Override
     public Optional<Uncarried> uncarried() {

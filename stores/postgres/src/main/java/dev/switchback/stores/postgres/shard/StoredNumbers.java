@@ -12,10 +12,10 @@ import java.util.List;
 /**
  * Rows that may hold the number of a relation which gives up its name, as a list of audited tables does.
  *
- * @param asRegclass and not only as an oid
+ * @param isList a regclass is in its key, so it is looked up. Otherwise it may be a log, which nobody is meant to update.
  * @param later it is changed after the swap, with the validation of its keys
  */
-record StoredNumbers(String relation, String holders, boolean asRegclass, boolean later, String update) {
+record StoredNumbers(String relation, String holders, boolean isList, boolean later, String update) {
 
     static List<StoredNumbers> of(Session session, List<String> relations) {
         return session.records(
@@ -25,7 +25,7 @@ record StoredNumbers(String relation, String holders, boolean asRegclass, boolea
 
     /** Writes the numbers as they are, and takes that back. */
     void requireWritable(Session session) {
-        if (later || !asRegclass) {
+        if (later || !isList) {
             return;
         }
         try {

@@ -138,8 +138,11 @@ final class SwapScript {
         script.add(ofEachPair(Replacement.SCOPE.render("shard/swap#publications")));
         script.add(UnvalidatedKeys.remember(names, swap));
         script.add(swap.rights().passOn(session));
-        swap.storedNumbers().forEach(each -> script.add(each.follow(names)));
-        swap.views().forEach(view -> script.add(view.fill()));
+        String usersCode = Sql.lines(swap.storedNumbers(), each -> each.follow(names)) + "\n"
+                + Sql.lines(swap.views(), TableSwap.View::fill);
+        if (!usersCode.isBlank()) {
+            script.add(names.template().with("statements", usersCode).render("shard/swap_dependents#in_users_zone"));
+        }
         // Last, because the statements above may need them.
         Stream.concat(swap.namedRelations().stream(), identities.stream())
                 .forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));

@@ -77,6 +77,9 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
      * must not bar the way out of it.
      */
     void carryRows(DatasetOrders orders, LockAttempt attempt) {
+        try (Session session = datasetShard.server().brief()) {
+            OpenLoads.requireNone(session, datasetShard.names());
+        }
         Optional<Blocker> refused = Optional.empty();
         try {
             refused = repair(orders, attempt);

@@ -45,7 +45,8 @@ SELECT relowner, format('DROP RULE %I ON %s;', r.rulename, c.oid::regclass),
 FROM pg_class c WHERE c.oid = r.ev_class AND r.rulename <> '_RETURN'
 UNION ALL
 SELECT proowner, format('DROP ROUTINE %s;', name),
-       concat(pg_get_functiondef(p.oid), ';',
+       -- The driver stops splitting a script at BEGIN ATOMIC.
+       concat(format('DO %L;', format('BEGIN EXECUTE %L; END', pg_get_functiondef(p.oid))),
               format('ALTER ROUTINE %s OWNER TO %s; COMMENT ON ROUTINE %1$s IS %3$L; REVOKE ALL ON ROUTINE %1$s FROM %2$s, PUBLIC%4$s;',
                      name, proowner::regrole, obj_description(p.oid, 'pg_proc'),
                      (SELECT string_agg(DISTINCT ', ' || grantee::regrole, '') FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee <> 0)),
@@ -71,7 +72,7 @@ ORDER BY p.oid
 WITH named AS (SELECT id FROM unnest(?::text[]::regclass[]) id),
 holding AS (
   SELECT c.oid::regclass AS holder, attname, format_type(atttypid, -1) AS type, typcategory = 'A' AS is_array,
-         base IN ('regclass'::regtype, 'regclass[]'::regtype) AS as_regclass,
+         base = 'regclass'::regtype AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND attnum = ANY (indkey)) AS is_list,
          EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (conrelid = c.oid AND attnum = ANY (conkey)
                                                                  OR confrelid = c.oid AND attnum = ANY (confkey))) AS is_keyed,
          pg_relation_size(c.oid) > 1 << 20 AS is_large,
@@ -82,15 +83,15 @@ holding AS (
     AND relkind = 'r' AND relpersistence <> 't' AND nspname !~ ${ours}
     AND has_schema_privilege(n.oid, 'USAGE') AND has_column_privilege(c.oid, attnum, 'SELECT')),
 each_table AS (
-  SELECT id, holder, bool_or(as_regclass) AS as_regclass, bool_or(is_keyed) AS is_keyed, bool_or(is_large OR is_adopted) AS later,
+  SELECT id, holder, bool_or(is_list) AS is_list, bool_or(is_keyed) AS is_keyed, bool_or(is_large OR is_adopted) AS later,
          string_agg(format(CASE WHEN is_array THEN '%I = array_replace(%1$I::oid[], %2$s::oid, %3$L::regclass::oid)::%4$s'
                                 ELSE '%I = CASE %1$I::oid WHEN %2$s::oid THEN %3$L::regclass::oid ELSE %1$I::oid END::%4$s' END,
                            attname, id::oid, id, type), ', ') AS assignments,
          string_agg(format(CASE WHEN is_array THEN '%s::oid = ANY (%I::oid[])' ELSE '%s::oid = %I' END, id::oid, attname), ' OR ') AS holds
   FROM named, holding
-  WHERE as_regclass OR NOT EXISTS (SELECT FROM pg_largeobject_metadata WHERE oid = id)
+  WHERE is_list OR NOT EXISTS (SELECT FROM pg_largeobject_metadata WHERE oid = id)
   GROUP BY id, holder)
-SELECT id AS relation, string_agg(holder::text, ', ') AS holders, bool_or(as_regclass) AS as_regclass, bool_or(later) AS later,
+SELECT id AS relation, string_agg(holder::text, ', ') AS holders, bool_or(is_list) AS is_list, bool_or(later) AS later,
        format('IF %s THEN EXECUTE %L; END IF;', string_agg(format('EXISTS (SELECT FROM ONLY %s WHERE %s)', holder, holds), ' OR '),
               'WITH ' || string_agg(format('t%s AS (UPDATE ONLY %s SET %s WHERE %s)', holder::oid, holder, assignments, holds), ', ') || ' SELECT') AS update
 FROM each_table GROUP BY id, CASE WHEN NOT is_keyed THEN holder END
@@ -108,3 +109,9 @@ END
 -- name: remember
 -- No constraint has a name that is so long.
 INSERT INTO ${state}.unvalidated VALUES (${holders}, 'the stored numbers of a table that has given its name to another table', ${statement});
+
+-- name: in_users_zone
+SELECT set_config('switchback.own_zone', current_setting('TimeZone'), true);
+SELECT set_config('TimeZone', ${state}.zone(), true) WHERE ${state}.zone() IS NOT NULL;
+${statements}
+SELECT set_config('TimeZone', current_setting('switchback.own_zone'), true);

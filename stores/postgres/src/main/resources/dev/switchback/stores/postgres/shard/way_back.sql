@@ -94,3 +94,12 @@ BEGIN
       _missed, ${namedText}, ${columnsText};
   END IF;
 END
+
+-- name: open_loads
+-- The transactions that have changed our triggers. No mark shows that until they commit, and they pass no fence.
+SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
+       coalesce('pid ' || l.pid || ' (' || concat_ws(', ', a.usename, nullif(a.application_name, ''), 'with our triggers off') || ')',
+                'a prepared transaction') AS description
+FROM pg_trigger g JOIN pg_locks l ON l.transactionid = g.xmax AND l.granted LEFT JOIN pg_stat_activity a USING (pid)
+WHERE tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace(${codeName}))
+  AND (a.usename, a.application_name) IS DISTINCT FROM (session_user, 'switchback')
