@@ -239,6 +239,8 @@ remarks:
       CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE things SET name = name WHERE id = NEW.thing_id; RETURN NULL; END $$;
       CREATE TRIGGER touching AFTER INSERT ON parts FOR EACH ROW EXECUTE FUNCTION touch();
     new_shards: 2
+    no_canary: true
+    warns: [things_id_seq place the records]
     has: [TRIGGER touching]
 
   a key between records:
@@ -259,7 +261,8 @@ remarks:
   a key between records, towards two shards:
     setup: *boss
     new_shards: 2
-    warns: [things_boss_fkey on public.things joins records that may land on different shards]
+    no_canary: true
+    warns: [things_id_seq place the records, things_boss_fkey on public.things joins records that may land on different shards]
     lacks: [things_boss_fkey]
 
   a key between records that share a shard:
@@ -276,7 +279,9 @@ remarks:
     on_shard:
       - ALTER SEQUENCE things_id_seq INCREMENT 2 START 2 RESTART; INSERT INTO things (name) VALUES ('a');
       - ALTER SEQUENCE things_id_seq INCREMENT 2 START 1 RESTART; INSERT INTO things (name) VALUES ('a');
+    no_canary: true
     warns:
+      - things_id_seq place the records
       - things_name_key on public.things has held within each old shard
       - things_name_key on public.things leaves out the placement column
     notes: [values of public.things_id_seq jump to 536870913]
@@ -285,7 +290,8 @@ remarks:
     new_shards: 2
     in_new: CREATE EXTENSION btree_gist;
     setup: CREATE EXTENSION btree_gist; ALTER TABLE things ADD CONSTRAINT one_holder EXCLUDE USING gist (name WITH =, id WITH <>);
-    warns: [one_holder on public.things leaves out the placement column]
+    no_canary: true
+    warns: [things_id_seq place the records, one_holder on public.things leaves out the placement column]
 
   a merge in which values collide:
     old_shards: 2
@@ -293,7 +299,8 @@ remarks:
     on_shard:
       - INSERT INTO things VALUES (0, 'a'), (2, 'b');
       - INSERT INTO things VALUES (1, 'a'), (3, 'c');
-    warns: [has held within each old shard, 1 of 4 sampled records are misfits]
+    no_canary: true
+    warns: [things_id_seq place the records, has held within each old shard, 1 of 4 sampled records are misfits]
 
   what only the old server has:
     setup: |
