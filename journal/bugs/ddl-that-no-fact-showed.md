@@ -20,7 +20,9 @@ drops, and what an application may make again unchanged as it starts, such as a 
 `TwoCopiesTest.soIsOneThatChangesWhatNoDefinitionShows`.
 
 ## Cost
-A scan of six catalogs at each commit that has written one, as for a temporary table. Not measured. DDL that restates a view's trigger or a partition's rule is refused too.
+A scan of six catalogs at each commit that has written one, as for a temporary table. Not measured. DDL that restates a view's trigger, a partition's rule, or a column's default or rights is refused too.
 
-## What was considered
+## What failed on the way
+A tester of this fix found that it refused a load with the user's own trigger off on a partitioned table, and missed a renamed index of a materialized view. Both are mended, and in the test.
+
 Refusing every own row of a lasting object is simpler, but fails an application that replaces its functions at each start.

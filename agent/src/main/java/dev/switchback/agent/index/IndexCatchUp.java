@@ -51,13 +51,32 @@ record IndexCatchUp(ServedIndex index, IndexLayout layout, List<Integer> shards)
     void everything() throws InterruptedException {
         onEachShard(shard -> {
             sendWrites(shard, false);
-            sendMissing(
-                    shard,
-                    after -> index.feed(shard)
-                            .verification(layout.id())
-                            .versions(new Ranges.Range(0, after, null, 0, 0, Epoch.NONE), CHUNK, false));
+            sendMissing(shard, after -> versionsAfter(shard, after, CHUNK));
         });
         onEachShard(shard -> mendSlice(shard, null));
+    }
+
+    boolean canMakeDocuments(int shard) {
+        try {
+            index.feed(shard)
+                    .documents(
+                            layout.id(),
+                            versionsAfter(shard, null, 1).stream()
+                                    .map(Feed.Stamp::key)
+                                    .toList());
+            return true;
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private List<Feed.Stamp> versionsAfter(int shard, @Nullable List<String> after, int most) {
+        return index.feed(shard)
+                .verification(layout.id())
+                .versions(new Ranges.Range(0, after, null, 0, 0, Epoch.NONE), most, false);
     }
 
     private void sendWrites(int shard, boolean recent) {

@@ -218,12 +218,16 @@ final class ServedIndex {
         if (state == null || state.change() == Source.Change.NONE) {
             return;
         }
-        if (state.obstacle() != null) {
+        if (Source.NOT_READY.equals(state.obstacle())) {
             throw StoreException.notReady(state.why() + ", and " + state.obstacle());
         }
-        SearchStore.Mark mark = store.mark(layout);
-        new IndexCatchUp(this, layout, List.of(shard)).everything();
-        state.keeper().keep(mark);
+        IndexCatchUp catchUp = new IndexCatchUp(this, layout, List.of(shard));
+        // An index whose query can no longer run has no other way out than a release.
+        if (catchUp.canMakeDocuments(shard)) {
+            SearchStore.Mark mark = store.mark(layout);
+            catchUp.everything();
+            state.keeper().keep(mark);
+        }
     }
 
     private boolean hasBeenDeleted(IndexLayout layout) {

@@ -250,6 +250,16 @@ class SearchLifecycleIT extends SearchScenario {
     }
 
     @Test
+    void anIndexWhoseDocumentsCanNoLongerBeMadeIsReleasedAsItIs() {
+        buildIndex();
+        cluster.shards().execute("ALTER TABLE employees DROP name");
+
+        operator.run("release", "--index", INDEX);
+
+        assertThat(cluster.status().indexes()).isEmpty();
+    }
+
+    @Test
     void aRollbackOfEverythingAndAReleaseLeaveTheShardsAsTheyWereFound() {
         buildIndex();
         startLoad();

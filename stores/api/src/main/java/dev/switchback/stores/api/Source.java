@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard as the source of one layout's documents. Its records can change with no write, and then nothing is posted. */
 public interface Source {
+    /** The only obstacle that passes by itself. */
+    String NOT_READY = "the shard waits for its readmit, or for its new functions";
 
     /** What can have become of the records since the layout was last known to match them. */
     enum Change {

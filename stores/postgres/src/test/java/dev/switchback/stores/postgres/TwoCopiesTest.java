@@ -55,10 +55,14 @@ class TwoCopiesTest {
     void soIsOneThatChangesWhatNoDefinitionShows() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SALES + """
                 ; CREATE TABLE rate (year int); CREATE TABLE rate_next (year int); CREATE TYPE pair AS (x int);
-                CREATE VIEW sold AS TABLE sales; CREATE MATERIALIZED VIEW ids AS SELECT id, 'a' AS note FROM sales""")) {
+                CREATE VIEW sold AS TABLE sales; CREATE MATERIALIZED VIEW ids AS SELECT id, 'a' AS note FROM sales;
+                CREATE INDEX by_note ON ids (note); CREATE TRIGGER mine BEFORE UPDATE ON sales FOR EACH ROW EXECUTE FUNCTION stamp()""")) {
             rig.start().fill().cutOver();
             commit(rig, "CREATE OR REPLACE VIEW sold AS TABLE sales; GRANT SELECT ON sales TO clerk");
-            commit(rig, "REFRESH MATERIALIZED VIEW ids");
+            commit(rig, "REFRESH MATERIALIZED VIEW ids; REINDEX INDEX by_note");
+            commit(
+                    rig,
+                    "ALTER TABLE sales DISABLE TRIGGER mine; UPDATE sales SET amount = 3; ALTER TABLE sales ENABLE TRIGGER mine");
             commit(rig, "SET TRANSACTION READ ONLY; SELECT pg_current_xact_id()");
             commit(rig, """
                     CREATE FUNCTION pg_temp.put() RETURNS void LANGUAGE sql AS 'INSERT INTO rate VALUES (1)';
@@ -69,6 +73,7 @@ class TwoCopiesTest {
                             "CREATE TRIGGER kept INSTEAD OF DELETE ON sold FOR EACH ROW EXECUTE FUNCTION stamp()",
                             "CREATE RULE kept AS ON DELETE TO sold DO INSTEAD NOTHING",
                             "CREATE UNIQUE INDEX ON ids (id)",
+                            "ALTER INDEX by_note RENAME TO by_remark",
                             "ALTER VIEW sold ALTER amount SET DEFAULT 7",
                             "ALTER VIEW sold RENAME amount TO total",
                             "GRANT SELECT (amount) ON sold TO clerk",

@@ -147,7 +147,7 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
             return "it is still disabled; enable it, or run verify";
         }
         String ready = session.hasSchema(datasetShard.names().move()) ? "ready_in_a_move" : "ready";
-        return session.isTrue(statement(ready)) ? null : "the shard waits for its readmit, or for its new functions";
+        return session.isTrue(statement(ready)) ? null : NOT_READY;
     }
 
     private List<Table.Column> fields(Session session) {

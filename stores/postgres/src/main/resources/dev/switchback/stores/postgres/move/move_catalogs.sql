@@ -79,7 +79,11 @@ BEGIN
     WHERE c.oid = ANY (ARRAY(
         SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND ${code}.is_own_row(xmin)
         UNION SELECT typrelid FROM pg_type WHERE oid >= 16384 AND ${code}.is_own_row(xmin)
-        UNION (SELECT tgrelid FROM pg_trigger WHERE ${code}.is_own_row(xmin)
+        -- This lock tells an index's new name or options from a rebuild.
+        UNION SELECT oid FROM pg_class JOIN pg_locks ON relation = oid AND pid = pg_backend_pid()
+              WHERE mode = 'ShareUpdateExclusiveLock' AND relkind IN ('i', 'I') AND ${code}.is_own_row(xmin)
+        UNION (SELECT tgrelid FROM pg_trigger g WHERE ${code}.is_own_row(xmin)
+                 AND tgenabled IS DISTINCT FROM (SELECT tgenabled FROM pg_trigger WHERE oid = g.tgparentid)
                UNION SELECT conrelid FROM pg_constraint WHERE ${code}.is_own_row(xmin)
                UNION SELECT polrelid FROM pg_policy WHERE ${code}.is_own_row(xmin)
                UNION SELECT ev_class FROM pg_rewrite WHERE rulename <> '_RETURN' AND ${code}.is_own_row(xmin)
