@@ -22,7 +22,7 @@ The last two ZGC runs at 65% had busy hosts, and G1 at 55% was not run. So **the
 ## What changed
 | Change | Gain | Cost |
 |---|---|---|
-| Agents use ZGC | No long pause | 675 MB resident for 475. The tests' fleets keep G1, so only benchmarks and outside checks run it. |
+| Agents use ZGC | No long pause | 675 MB resident for 475. The tests' fleets keep G1, so only benchmarks and the testers' checks run it. |
 | For 20 s after a step's stall, the aim is 55% | The rest fell from 0.6% of writes to 0.1% | 1 to 3 s |
 | Attach plans its fingerprint before its lock | 2.5 of 13 ms by the statement log; none seen under load | |
 | A chunk that has claimed its records waits 200 ms for a lock, not 20 | Unthrottled on three cores, chunks timed out 1,900 times a minute while they waited to extend the table. Not measured since. | A writer may wait that long behind a chunk that meets its unique value |

@@ -29,7 +29,7 @@ Earlier, 21 fresh seeds between 9900 and 10001 were clean at bb839dcb. Seed 9761
 | `run-token` | The stores in memory failed. With the mutated SQL one query never ended, and the run was killed after 35 minutes. |
 | `search-posted-more` | Its test did not fail. The cause was not traced. |
 
-## The outside checks
+## The testers' checks
 
 At 8086860a, 179 of the 183 passed in one run. The other four are open bugs: `admitted-plain-sql-lost`, `admitted-unfenced-write-gives-way`, `control-restart-with-one-dead` and `user-adopted-drop-type`.
 One condition in forms.sql changed afterwards.

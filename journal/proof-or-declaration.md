@@ -2,7 +2,7 @@
 
 ## The problem
 Three readers of SQL text decided what a migration may accept: `TriggerReach` (353 lines), the query `draws` and `Lineage`. Each took what it could not read for harmless.
-Five testers in turn got something past them, and each fix taught them one more form. Four outside checks still failed:
+Five testers in turn got something past them, and each fix taught them one more form. Four of their checks still failed:
 
 | Check | What happened |
 |---|---|

@@ -226,7 +226,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [In a move's new store, another spelling of a key set off no action](respelled-key-set-off-no-action.md) | fixed |
 |  | [No command led on if the old server was lost while contract waited](old-server-lost-during-contract.md) | fixed |
 |  | [On a full cluster, an alias that could not leave a layout kept it from being dropped](stranded-alias-barred-a-drop.md) | fixed |
-|  | [One controller of a new cluster never became ready](founding-never-ready.md) | open |
+|  | [One controller of a new cluster never became ready](founding-never-ready.md) | fixed for the cause that fits the logs |
 |  | [RESET ALL removed what a move had noted of a wrapped transaction](reset-all-unwraps.md) | partly fixed |
 |  | [Some forms of an alias's filter hid the fields that it reads](alias-filter-forms-unread.md) | fixed |
 |  | [Some searches through a router met the witnesses](search-meets-witnesses.md) | partly fixed |

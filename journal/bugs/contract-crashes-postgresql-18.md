@@ -2,7 +2,7 @@
 Status: fixed before any release had it. Checks: none
 
 ## Who found it
-A model, running the store's tests on PostgreSQL 18.6. The fixer of [the old store's stale reads](old-store-stale-at-contract.md) had added the query that day.
+A model, running the store's tests on PostgreSQL 18.6. The author of the fix to [the old store's stale reads](old-store-stale-at-contract.md) had added the query that day.
 
 ## How it showed
 A backend of the old store died of a segmentation fault, so the server ended every session and went through recovery. 148 of 157 tests failed, since they share a server.

@@ -2,7 +2,7 @@
 Status: fixed. Checks: `restore-before-reattached-copy`
 
 ## Who found it
-The fixer (a model) of [the same restore during a detach](restore-after-detach-won.md), who tried it after `start`.
+The author (a model) of the fix to [the same restore during a detach](restore-after-detach-won.md), who tried it after `start`.
 
 ## How it showed
 Back the old store up, write a balance of 100, detach, run `start --paused`, and restore the backup. The link opened by itself, the balance read 0, and

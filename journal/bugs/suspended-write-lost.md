@@ -11,7 +11,7 @@ Put the old store back on a backup: the balance reads 0, with 200, and `status` 
 
 ## Cause
 The third release made `suspend` the default, to keep production writing while a new store is down. During a suspension a write
-has one copy. The brief promises two, from the start until contract.
+has one copy. Switchback promises two, from the start until contract.
 
 ## Fix
 A new move whose plan does not say gets `wait`. `suspend` stays for a plan that names it, and for indexes, which hold nothing
