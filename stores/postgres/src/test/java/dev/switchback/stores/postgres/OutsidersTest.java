@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
@@ -43,6 +44,65 @@ class OutsidersTest {
             assertThatThrownBy(() -> rig.cutOver().wrapped("DELETE FROM rate")).hasMessageContaining("extension");
             next.alterAsSuperuser("COMMENT ON TABLE rate IS 'switchback: stays'");
             Rig.served(rig.wrapped("DELETE FROM rate"));
+        }
+    }
+
+    @Test
+    void soMustThoseInALaterPartitionOfItsTable() throws SQLException {
+        String queue = """
+                CREATE EXTENSION citext; CREATE TABLE queue (id int) PARTITION BY RANGE (id); ALTER EXTENSION citext ADD TABLE queue;
+                CREATE TABLE queue_rest PARTITION OF queue DEFAULT; GRANT ALL ON queue, queue_rest TO PUBLIC;""";
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            next.alterAsSuperuser(queue);
+            rig.old.alterAsSuperuser(queue + "INSERT INTO queue VALUES (1)");
+            assertThatThrownBy(rig::start).hasMessageContaining("public.queue_rest");
+            next.alter("INSERT INTO queue VALUES (1)");
+            rig.start().fill();
+
+            try (PortSession application = new PortSession(rig.old, "main")) {
+                assertThatThrownBy(() -> commit(application, "INSERT INTO queue VALUES (2)"))
+                        .hasMessageContaining("extension");
+            }
+        }
+    }
+
+    @Test
+    void theRightsOnAnExtensionsObjectsMustBeTheSame() throws SQLException {
+        String revoke = "REVOKE EXECUTE ON ROUTINE public.citext_hash(public.citext) FROM PUBLIC;";
+        String grant = "GRANT SELECT ON rate TO pg_monitor;";
+        String extension =
+                "CREATE EXTENSION citext; CREATE VIEW rate AS SELECT 1; ALTER EXTENSION citext ADD VIEW rate;";
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            next.alterAsSuperuser(extension + "GRANT EXECUTE ON FUNCTION citext_eq TO pg_monitor");
+            rig.old.alterAsSuperuser(extension + revoke);
+            assertThatThrownBy(rig::start).hasMessageContaining("citext_hash");
+            next.alterAsSuperuser(revoke + grant);
+            assertThatThrownBy(rig::start).hasMessageContaining("public.rate");
+            rig.old.alterAsSuperuser(grant);
+            rig.start();
+        }
+    }
+
+    @Test
+    void aPartitionedTablesForeignKeyIsNotTakenForANewOne() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + """
+                CREATE TABLE note (account int PRIMARY KEY REFERENCES account) PARTITION BY LIST (account);
+                CREATE TABLE any_note PARTITION OF note DEFAULT""").start().fill()) {
+            rig.verify().cutOver();
+            rig.old.alter("CREATE INDEX later ON account (id DESC)");
+
+            rig.amend();
+
+            assertThat(
+                            rig.next
+                                    .getFirst()
+                                    .texts(
+                                            "SELECT conrelid::regclass FROM pg_constraint WHERE confrelid = 'account'::regclass"))
+                    .contains("any_note");
         }
     }
 

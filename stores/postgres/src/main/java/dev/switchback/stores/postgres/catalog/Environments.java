@@ -54,7 +54,8 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
                                 .map(name -> name.toLowerCase(Locale.ROOT))
                                 .distinct()
                                 .toList()));
-        for (String part : List.of("roles", "powers", "settings", "rights", "letters", "handmade", "attached")) {
+        for (String part :
+                List.of("roles", "powers", "settings", "rights", "extensions", "letters", "handmade", "attached")) {
             values = values.with(part, "\n" + values.render(QUERIES + part) + "\n");
         }
         List<Environment.Trait> traits =

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.model;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -40,6 +41,11 @@ public record LateKey(String table, String name, String definition, boolean part
                 .map(statements -> statements.substring(
                         LateRule.in(statements).getFirst().statement().length()))
                 .collect(Collectors.joining());
+    }
+
+    /** Takes its name as the catalog spells it. */
+    public boolean is(String ofTable, String named) {
+        return table.equals(ofTable) && Table.spelled(name).equals(named);
     }
 
     private static Stream<String> ofPartitionedTables(MoveSchema transplant) {

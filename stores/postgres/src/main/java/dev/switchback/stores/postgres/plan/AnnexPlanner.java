@@ -14,7 +14,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
-import dev.switchback.stores.postgres.model.LateRule;
+import dev.switchback.stores.postgres.model.LateKey;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
@@ -75,7 +75,7 @@ final class AnnexPlanner {
         lost.throwIfAny();
         Map<String, String> tables = new TreeMap<>(Group.rowDefinitions(origin.mapping()));
         tables.keySet().removeAll(known.wholeRows().keySet());
-        List<LateRule> planned = LateRule.of(known);
+        List<LateKey> planned = LateKey.of(known);
         List<Attachment> late = origin.cargo().atContract().stream()
                 .filter(rule -> tables.containsKey(rule.table())
                         || (rule.kind() == Attachment.Kind.FOREIGN_KEY

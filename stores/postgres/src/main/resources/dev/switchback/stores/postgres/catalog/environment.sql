@@ -29,6 +29,7 @@ SELECT 'unfit_server' AS code, subject, value, binding, within, otherwise, to_gi
   UNION ALL SELECT 2, * FROM (${powers}) t
   UNION ALL SELECT 3, * FROM (${settings}) t
   UNION ALL SELECT 4, * FROM (${rights}) t WHERE ${whole}
+  UNION ALL SELECT 4, * FROM (${extensions}) t WHERE ${whole}
   UNION ALL SELECT 5, * FROM (${letters}) t
   UNION ALL SELECT 6, * FROM (${handmade}) t
   UNION ALL SELECT 7, * FROM (${attached}) t WHERE ${whole}) trait(turn, subject, value, binding, within, otherwise, to_give, to_take)
@@ -134,6 +135,31 @@ FROM pg_default_acl JOIN role maker ON maker.oid = defaclrole LEFT JOIN pg_names
   format('run in the new store: ALTER DEFAULT PRIVILEGES FOR ROLE %I%s', maker.rolname, ' IN SCHEMA ' || quote_ident(nspname)) altering,
   format(' GRANT %s ON %s TO %s', privilege_type, kind, whom) granting,
   format(' REVOKE %s ON %s FROM %s', privilege_type, kind, whom) revoking
+
+-- name: extensions
+-- The grants and revokes on an extension's objects since it was made, as pg_dump finds them. A grant of what PUBLIC has changes nothing.
+SELECT format('the %s %s on the %s %s for %s', CASE WHEN added THEN 'right' ELSE 'revoke of' END, privilege_type, named.type,
+              named.identity, coalesce(r.rolname, 'PUBLIC')), ''::text, true, array_remove(ARRAY[r.itself], NULL), NULL::text,
+       advice || CASE WHEN added THEN granting ELSE revoking END, advice || CASE WHEN added THEN revoking ELSE granting END
+FROM (SELECT tableoid, oid, 'ROUTINE', 'f', proowner, proacl FROM pg_proc
+      UNION ALL SELECT tableoid, oid, 'TABLE', 'r', relowner, relacl FROM pg_class
+      UNION ALL SELECT tableoid, oid, 'TYPE', 'T', typowner, typacl FROM pg_type
+      UNION ALL SELECT tableoid, oid, 'SCHEMA', 'n', nspowner, nspacl FROM pg_namespace
+      UNION ALL SELECT tableoid, oid, 'LANGUAGE', 'l', lanowner, lanacl FROM pg_language
+      UNION ALL SELECT tableoid, oid, 'FOREIGN DATA WRAPPER', 'F', fdwowner, fdwacl FROM pg_foreign_data_wrapper) o(class, id, kind, letter, owner, acl)
+JOIN pg_depend d ON (d.classid, d.objid, d.deptype) = (class, id, 'e') AND acl IS NOT NULL
+JOIN pg_extension e ON e.oid = d.refobjid
+LEFT JOIN pg_init_privs i ON (i.classoid, i.objoid, i.objsubid) = (class, id, 0),
+  LATERAL (SELECT bool_or(now), grantee, privilege_type
+           FROM (VALUES (true, acl), (false, coalesce(initprivs, acldefault(letter::"char", owner)))) held(now, list), aclexplode(nullif(list, '{}'))
+           GROUP BY 2, 3 HAVING bool_or(now) = bool_and(now)) x(added)
+    LEFT JOIN role r ON r.oid = grantee,
+  pg_identify_object(class, id, 0) named, coalesce(quote_ident(r.rolname), 'PUBLIC') whom,
+  format('run in the new store, once it has the extension %I: ', extname) advice,
+  format('GRANT %s ON %s %s TO %s', privilege_type, kind, named.identity, whom) granting,
+  format('REVOKE %s ON %s %s FROM %s', privilege_type, kind, named.identity, whom) revoking
+WHERE grantee = 0 OR NOT (grantee = owner OR r.ours OR r.rolsuper
+                          OR EXISTS (SELECT FROM aclexplode(nullif(acl, '{}')) p WHERE (p.grantee, p.privilege_type) = (0, x.privilege_type)))
 
 -- name: letters
 -- Which letters have a case, whatever the locale's name. Libraries agree on these. In some encodings they could not be sent.

@@ -2,12 +2,14 @@
 
 -- name: relations
 -- Where an extension tells pg_dump which rows are its users', only those count.
-SELECT c.oid AS id, c.relkind, coalesce(e.extcondition[array_position(e.extconfig, c.oid)], '') AS condition
+-- A partition that was made later is no member, and goes with its table.
+SELECT c.oid AS id, c.relkind, coalesce(e.extcondition[array_position(e.extconfig, c.oid)], e.extcondition[array_position(e.extconfig, d.objid)], '') AS condition
 FROM pg_extension e
 JOIN pg_depend d ON (d.refclassid, d.refobjid, d.classid, d.deptype) = (e.tableoid, e.oid, 'pg_class'::regclass, 'e')
-JOIN pg_class c ON c.oid = d.objid
+CROSS JOIN LATERAL (SELECT d.objid UNION SELECT relid FROM pg_partition_tree(d.objid)) part(id)
+JOIN pg_class c ON c.oid = part.id
 WHERE (c.relkind = 'r' OR c.relkind = 'S' AND c.oid = ANY (e.extconfig))
-  AND strpos(coalesce(obj_description(c.oid, 'pg_class'), ''), 'switchback: stays') = 0
+  AND strpos(concat(obj_description(c.oid, 'pg_class'), obj_description(d.objid, 'pg_class')), 'switchback: stays') = 0
 
 -- name: digests
 -- A query for each. There is none for one that our role cannot read whole.

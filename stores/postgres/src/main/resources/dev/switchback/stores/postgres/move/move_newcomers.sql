@@ -109,7 +109,7 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 DO $switchback$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ${newcomersName}::regclass) THEN
+  IF ${isOld} AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ${newcomersName}::regclass) THEN
     CREATE TRIGGER landed AFTER INSERT OR DELETE ON ${move}.newcomers
     FOR EACH ROW WHEN (current_setting('switchback.storing', true) <> '') EXECUTE FUNCTION ${move}.newcomer_landed();
   END IF;

@@ -216,9 +216,10 @@ public final class GroupCode implements RecordCode {
     }
 
     private String keepingNewcomers(SqlTemplate filled) {
-        return Objects.requireNonNull(blueprint.move()).isOld()
-                ? "\n" + filled.with("newcomersName", Sql.literal(newcomers())).render("move/move_newcomers#functions")
-                : "";
+        return "\n"
+                + filled.with("newcomersName", Sql.literal(newcomers()))
+                        .with("isOld", Objects.requireNonNull(blueprint.move()).isOld())
+                        .render("move/move_newcomers#functions");
     }
 
     /** For the step that puts the functions in place. A move's old store has built its indexes beforehand, with no lock. */
