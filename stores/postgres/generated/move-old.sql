@@ -157,6 +157,13 @@ CREATE TYPE switchbackfn_leave_requests.result AS (
 	key text[]
 );
 
+CREATE TYPE switchbackfn_leave_requests.riders AS (
+	run text,
+	taken_at xid8,
+	settled_below xid8,
+	parcels text
+);
+
 CREATE TYPE switchbackfn_leave_requests.row_0 AS (
 	employee_id bigint,
 	id bigint,
@@ -175,6 +182,14 @@ CREATE TYPE switchbackfn_leave_requests.sealing AS (
 	stamps text,
 	prepare_as text,
 	parcel bytea
+);
+
+CREATE TYPE switchbackfn_leave_requests.shift AS (
+	name text,
+	lowest bigint,
+	highest bigint,
+	place bigint,
+	called boolean
 );
 
 CREATE TYPE switchbackfn_leave_requests.shown AS (
@@ -226,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16975::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16991::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -383,10 +398,15 @@ DECLARE
   _name text;
   _value bigint;
   _step bigint;
-  _targets bigint[] := _past;
+  _targets bigint[];
 BEGIN
   IF NOT true THEN
     _targets := "switchbackfn_leave_requests".with_unreported(_past);
+  ELSE
+    -- The last second's draws may have been told to nobody.
+    _targets := ARRAY(
+      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
+      FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
   END IF;
   FOR _name, _value IN
     SELECT name, target FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past, _targets) s(name, known, target)
@@ -409,6 +429,29 @@ BEGIN
   DELETE FROM "switchbackfn_leave_requests".agreed WHERE (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
   INSERT INTO "switchbackfn_leave_requests".agreed SELECT * FROM "switchbackfn_leave_requests".facts()
   WHERE definition IS NOT NULL AND (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.altered_relation() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (
+    SELECT c.oid::regclass::text FROM pg_class c
+    WHERE c.oid = ANY (ARRAY(
+        SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND "switchbackfn_leave_requests".is_own_row(xmin)
+        UNION SELECT typrelid FROM pg_type WHERE oid >= 16384 AND "switchbackfn_leave_requests".is_own_row(xmin)
+        -- This lock tells an index's new name or options from a rebuild.
+        UNION SELECT oid FROM pg_class JOIN pg_locks ON relation = oid AND pid = pg_backend_pid()
+              WHERE mode = 'ShareUpdateExclusiveLock' AND relkind IN ('i', 'I') AND "switchbackfn_leave_requests".is_own_row(xmin)
+        UNION (SELECT tgrelid FROM pg_trigger g WHERE "switchbackfn_leave_requests".is_own_row(xmin)
+                 AND tgenabled IS DISTINCT FROM (SELECT tgenabled FROM pg_trigger WHERE oid = g.tgparentid)
+               UNION SELECT conrelid FROM pg_constraint WHERE "switchbackfn_leave_requests".is_own_row(xmin)
+               UNION SELECT polrelid FROM pg_policy WHERE "switchbackfn_leave_requests".is_own_row(xmin)
+               UNION SELECT ev_class FROM pg_rewrite WHERE rulename <> '_RETURN' AND "switchbackfn_leave_requests".is_own_row(xmin)
+               EXCEPT SELECT unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])::oid)))
+      AND c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^(pg_|"?switchback[a-z]*_)'
+      AND (false OR coalesce(pg_partition_root(c.oid), c.oid) = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))
+    LIMIT 1);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.amendment() RETURNS integer
@@ -516,6 +559,14 @@ BEGIN
   RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.awaits_riders(_link integer) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN 1 > 1 AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND doubt)
+     AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".heard JOIN "switchbackfn_leave_requests".running ON run = token WHERE link = _link);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.back_in_utc(_value anyelement) RETURNS anyelement
     LANGUAGE plpgsql
     AS $$
@@ -526,6 +577,26 @@ DECLARE
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
 BEGIN
   RETURN _value;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.backlog_of_others(_link integer) RETURNS SETOF switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+  _fitting integer;
+BEGIN
+  FOR _keys IN
+    SELECT array_agg(key) FROM (
+      SELECT ROW(k.*)::"switchbackfn_leave_requests".key AS key, row_number() OVER () / 1000 AS page
+      FROM (SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link <> _link) k) paged GROUP BY page
+  LOOP
+    WHILE _keys <> '{}' LOOP
+      _fitting := coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
+      RETURN NEXT _keys[:_fitting];
+      _keys := _keys[_fitting + 1:];
+    END LOOP;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.begin_held(_link integer) RETURNS text
@@ -702,8 +773,20 @@ CREATE FUNCTION switchbackfn_leave_requests.blocks() RETURNS TABLE(name text, st
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN QUERY SELECT s.* FROM "switchbackmv_leave_requests".move m,
-    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+  RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s."limit", s.ordinality FROM "switchbackmv_leave_requests".move m,
+    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s
+    LEFT JOIN "switchbackmv_leave_requests".raised_blocks r ON r.name = s.name;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.borrow_sequences(_epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch - 1) THEN
+    PERFORM "switchbackfn_leave_requests".shift_sequences(ARRAY(
+      SELECT ROW(name, start, start, place, called)::"switchbackfn_leave_requests".shift
+      FROM "switchbackmv_leave_requests".loans JOIN "switchbackfn_leave_requests".blocks() USING (name) WHERE lent_at = _epoch));
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
@@ -782,7 +865,9 @@ DECLARE
 BEGIN
   IF _being_put IS NOT NULL THEN
     IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::"switchbackfn_leave_requests".key[])) THEN
-      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only';
+      -- store_mending catches the keys, which must reach no log.
+      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
+        DATATYPE = CASE WHEN current_setting('switchback.parking_1038803020', true) = 'on' THEN _keys::text ELSE '' END;
     END IF;
     RETURN;
   END IF;
@@ -854,7 +939,8 @@ DECLARE
   _others oid[];
 BEGIN
   -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
-  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition) || _top,
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition
+                                                                                    OR true AND (relkind IN ('v', 'm') OR relkind IN ('r', 'p') AND relispartition)) || _top,
          sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
          CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM "switchback_leave_requests".boot) END
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
@@ -866,7 +952,7 @@ BEGIN
 -- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
             SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
   UNION ALL SELECT attrelid::text, concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_with_columns) AND attnum > 0
-  UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_top)
+  UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_with_columns)
   UNION ALL SELECT conrelid::text, concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_tables)
   UNION ALL SELECT contypid::text, concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_others)
   UNION ALL SELECT indrelid::text, concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_tables)
@@ -1610,6 +1696,17 @@ BEGIN
   UPDATE "switchbackmv_leave_requests".links SET total_records = _records WHERE link = _link;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.doubt_refreshes(_epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchbackmv_leave_requests".refreshes
+  SELECT name, v.writer, CASE WHEN true THEN _epoch << 24 ELSE -1 END, CASE WHEN true THEN -1 ELSE _epoch << 24 END
+  FROM (SELECT format('%s.%I', relnamespace::regnamespace, relname) AS name, oid AS id, xmin::text AS writer, relispopulated
+FROM pg_class WHERE relkind = 'm') v LEFT JOIN "switchbackmv_leave_requests".refreshes r USING (name) WHERE coalesce(r.writer <> v.writer, true)
+  ON CONFLICT (name) DO UPDATE SET writer = excluded.writer, of_old = excluded.of_old, of_new = excluded.of_new;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.drift(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS SETOF switchbackfn_leave_requests.drift
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1721,6 +1818,25 @@ BEGIN
   RETURN true OR "switchbackfn_leave_requests".holds_every_record(_link);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.end_outgrown_loans() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _s record;
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".borrowed) THEN
+    RETURN;
+  END IF;
+  FOR _s IN
+    DELETE FROM "switchbackfn_leave_requests".borrowed l USING "switchbackmv_leave_requests".links, unnest(ARRAY['public.leave_requests_id_seq']::text[], peer_sequences, "switchbackfn_leave_requests".sequences()) s(name, in_old, here)
+    WHERE s.name = l.name AND (in_old > high OR here > place / 2 + high / 2)
+    RETURNING l.name
+  LOOP
+    PERFORM setval(name, start) FROM "switchbackfn_leave_requests".blocks()
+    WHERE name = _s.name AND (pg_sequence_last_value(name::regclass) >= start) IS NOT TRUE;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -1729,6 +1845,9 @@ BEGIN
   UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".empty_slots(_link);
+    IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
+      PERFORM "switchbackfn_leave_requests".refill_newcomers();
+    END IF;
   END IF;
 END $$;
 
@@ -1855,6 +1974,18 @@ CREATE FUNCTION switchbackfn_leave_requests.facts_are_known() RETURNS boolean
 BEGIN RETURN (SELECT catalog_mark = "switchbackfn_leave_requests".catalog_mark(objects, words) FROM "switchbackfn_leave_requests".reading);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.feeds_others(_sequence regclass) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN NOT false AND (
+    EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+               WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence)
+                 AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (ARRAY['public.leave_requests']::text[]::regclass[])) IS NOT TRUE)
+    OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+                 AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = _sequence)) > 0 OR prosrc ~* 'pg_get_serial_sequence')));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.fill_added() RETURNS trigger
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -1944,18 +2075,46 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.fire_deferred(_triggers text) RETURNS void
     LANGUAGE plpgsql
-    AS $_$
+    AS $$
 DECLARE
   _ignored text := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
        set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
 BEGIN
-  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _triggers);
+  _ignored := "switchbackfn_leave_requests".fire_now(_triggers);
+  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
   _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fire_now(_constraints text) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _context text;
+  _names text[];
+  _name text;
+BEGIN
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
+EXCEPTION WHEN OTHERS THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) !~* '[[:<:]](insert|update|delete|merge)[[:>:]]' THEN
+    RAISE;
+  END IF;
+  _names := ARRAY(SELECT name[1] FROM regexp_matches("switchbackfn_leave_requests".deferred_triggers(), '(?:"[^"]*"|[^,"])+', 'g') name);
+  FOR _turn IN 1 .. least(cardinality(_names), 5) LOOP
+    FOREACH _name IN ARRAY _names LOOP
+      BEGIN
+        EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _name);
+      EXCEPTION WHEN OTHERS THEN
+        NULL;
+      END;
+    END LOOP;
+  END LOOP;
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 END $_$;
 
 CREATE TABLE switchbackfn_leave_requests.late_keys (
@@ -2042,7 +2201,34 @@ BEGIN
   END IF;
   FOREACH _statement IN ARRAY
     (SELECT structures::json ->> CASE WHEN is_old THEN 'unguard_old' ELSE 'at_contract' END FROM "switchbackmv_leave_requests".move)
-    || ARRAY(
+    || ARRAY['-- Those that a move has given the tables whose own keys do not order their rows.
+DO $drop$
+DECLARE
+  _index regclass;
+BEGIN
+  FOR _index IN
+    SELECT c.oid FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE starts_with(c.relname, ''switchback_rows_3deae04c_'')
+  LOOP
+    EXECUTE format(''DROP INDEX %s'', _index);
+  END LOOP;
+END $drop$;', '
+DO $switchback_end$
+DECLARE
+  _s record;
+BEGIN
+  IF to_regclass(''"switchback_leave_requests".skips'') IS NULL THEN
+    RETURN;
+  END IF;
+  FOR _s IN DELETE FROM "switchback_leave_requests".skips k USING pg_sequence WHERE seqrelid = coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) AND true
+            RETURNING seqrelid::regclass AS id, seqincrement AS step, seqmax, k.cap, k.resume, k.own_max LOOP
+    -- This also keeps nextval out between our read and our write.
+    EXECUTE format(''ALTER SEQUENCE %s %s'', _s.id, coalesce(''MAXVALUE '' || CASE WHEN _s.seqmax = _s.cap THEN _s.own_max ELSE _s.seqmax END, ''NO MAXVALUE''));
+    IF false THEN
+      EXECUTE format(-- For format(), of a sequence, a value and its increment. In whole steps, so that a shard keeps to its own share of the values.
+''SELECT setval(%L, last_value + (%s - last_value + %3$s - 1) / %3$s * %3$s) FROM %1$s WHERE (last_value, is_called) < (%2$s, true)'', _s.id, _s.resume, _s.step);
+    END IF;
+  END LOOP;
+END $switchback_end$;'] || ARRAY(
 -- The user's triggers without their guards, and the comments that came before what they are on.
 WITH fact AS MATERIALIZED (SELECT * FROM "switchbackfn_leave_requests".facts())
 SELECT make FROM (
@@ -2063,6 +2249,42 @@ CREATE FUNCTION switchbackfn_leave_requests.gaps(_link integer) RETURNS bigint
     AS $$
   SELECT coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".gaps'), 0)
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.give_back_sequences(_epoch bigint) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _shifts "switchbackfn_leave_requests".shift[];
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) THEN
+    UPDATE "switchbackmv_leave_requests".loans l SET place = was.place, called = was.called, returned_at = _epoch
+    FROM "switchbackfn_leave_requests".shift_sequences(ARRAY(
+      SELECT ROW(name, place, high, start, false)::"switchbackfn_leave_requests".shift
+      FROM "switchbackfn_leave_requests".borrowed JOIN "switchbackfn_leave_requests".blocks() USING (name))) was
+    WHERE was.name = l.name;
+    _shifts := ARRAY(
+      SELECT ROW(name, at, at, CASE WHEN at < start THEN start ELSE at + gap END, false)::"switchbackfn_leave_requests".shift
+      FROM "switchbackfn_leave_requests".blocks() b JOIN pg_sequence ON seqrelid = name::regclass, "switchbackfn_leave_requests".place_of(name) at,
+        LATERAL (SELECT least((most - greatest(at, 0)) / 4, greatest(1000000000, at)) / seqincrement * seqincrement) g(gap)
+      WHERE (at < start OR gap / seqincrement >= 1000000
+                           AND at::numeric - start > CASE WHEN false THEN 0 ELSE least(100000000, (most - start) / 8) END)
+        AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".borrowed l WHERE l.name = b.name AND at BETWEEN place AND high));
+    INSERT INTO "switchbackmv_leave_requests".loans
+    SELECT name, _epoch, was.place, was.called, s.place - 1, _epoch FROM "switchbackfn_leave_requests".shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name)
+    ON CONFLICT (name) DO UPDATE SET (lent_at, place, called, high, returned_at) = (_epoch, excluded.place, excluded.called, excluded.high, _epoch);
+    PERFORM "switchbackfn_leave_requests".raise_blocks(ARRAY(
+      SELECT ROW(name, high + 1, seqmax)::"switchbackmv_leave_requests".raised_blocks
+      FROM "switchbackmv_leave_requests".loans JOIN pg_sequence ON seqrelid = name::regclass WHERE lent_at = _epoch))
+    WHERE FOUND;
+    -- Or the old store's next readmit would step over the loan again, and a lower loan would count as outgrown.
+    UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(
+      SELECT CASE WHEN returned_at = _epoch AND (high = peer_sequences[n] OR lent_at = _epoch AND place < peer_sequences[n])
+                  THEN place - (NOT called)::integer ELSE peer_sequences[n] END
+      FROM "switchbackfn_leave_requests".blocks() LEFT JOIN "switchbackmv_leave_requests".loans USING (name) ORDER BY n)
+    WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".loans WHERE returned_at = _epoch);
+  END IF;
+  RETURN ARRAY(SELECT l FROM "switchbackmv_leave_requests".loans l WHERE returned_at = _epoch);
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.give_keys() RETURNS void
     LANGUAGE plpgsql
@@ -2128,6 +2350,17 @@ CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requ
 BEGIN
   RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
           FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_deferred_key_that_stays() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _tables oid[] := ARRAY(SELECT id::oid FROM (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) own(id, key));
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_trigger WHERE tgrelid = ANY (_tables || ARRAY(SELECT relid::oid FROM unnest(_tables) id, pg_partition_tree(id)))
+      AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
@@ -2233,7 +2466,7 @@ BEGIN
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
       AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
-      AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
+      AND (c.oid IS NULL AND NOT false OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])));
@@ -2285,6 +2518,24 @@ CREATE FUNCTION switchbackfn_leave_requests.have_roots(_keys switchbackfn_leave_
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL FROM unnest(_keys) k);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hear_of_updates(_relations oid[]) RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (_relations) AND NOT tgisinternal AND tgname !~ '^(0_)?switchback_'
+                   AND tgtype & 16 > 0 AND tgenabled <> 'D' AND strpos(pg_get_triggerdef(oid), 'switchback.landing_1038803020') = 0)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hear_sequences(_link integer, _known bigint[], _told bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(
+    SELECT CASE WHEN noted = known THEN coalesce(told, noted) ELSE greatest(noted, told) END
+    FROM unnest(peer_sequences, _known, _told) s(noted, known, told))
+  WHERE link = (SELECT link FROM "switchbackmv_leave_requests".links WHERE link = _link FOR NO KEY UPDATE SKIP LOCKED)
+    AND EXISTS (SELECT FROM unnest(peer_sequences, _told) s(noted, told) WHERE coalesce(told, noted) IS DISTINCT FROM noted);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hides_domain() RETURNS boolean
@@ -2434,6 +2685,18 @@ CREATE FUNCTION switchbackfn_leave_requests.is_clash(_state text, _constraint te
   SELECT _state IN ('23505', '23P01')
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) AND attidentity = 'a')
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_closed_between(_lowest bigint, _highest bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  -- A canary's open slices are not to be held up.
+  IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE authority) THEN
+    RETURN false;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".lock_every_slice(0, 0, 0);
+  RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM "switchbackfn_leave_requests".valid_fences) IS TRUE;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean
     LANGUAGE sql IMMUTABLE
@@ -2663,9 +2926,7 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
-  _dropped := ARRAY(SELECT pg_catalog.concat_ws(' ', 'old 0', attrelid, attnum) FROM "switchback_leave_requests".state, unnest(tables) relation,
-  LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
-ORDER BY attrelid, attnum);
+  _dropped := ARRAY(TABLE "switchbackfn_leave_requests".dropped_origins);
   FOR _sent IN
     SELECT key, epoch, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
@@ -2694,6 +2955,29 @@ BEGIN
     WHERE key NOT IN (SELECT key FROM unnest(_held)) AND (0 * 1 + 0 / 1)::integer = _link));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.keep_ahead_of(_peer bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _s record;
+BEGIN
+  FOR _s IN
+    SELECT seqrelid::regclass AS id, seqincrement AS step, told, own
+    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _peer) s(name, told) JOIN pg_sequence ON seqrelid = name::regclass,
+      LATERAL (SELECT CASE WHEN told < seqmax - seqincrement THEN coalesce(pg_sequence_last_value(seqrelid), seqstart - seqincrement) END) l(own)
+    WHERE own < told AND (true OR told - 1000000 < own)
+  LOOP
+    IF (_s.told - _s.own) / _s.step > 20000 THEN
+      PERFORM pg_advisory_xact_lock(1398227473, _s.id::integer);
+      PERFORM setval(_s.id, near) FROM (SELECT _s.own + ((_s.told - _s.own) / _s.step - 10000) * _s.step) n(near)
+      WHERE (pg_sequence_last_value(_s.id) > near - 10000 * _s.step) IS NOT TRUE;
+    END IF;
+    WHILE (pg_sequence_last_value(_s.id) >= _s.told) IS NOT TRUE LOOP
+      PERFORM nextval(_s.id);
+    END LOOP;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.keep_as_misfits(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2703,6 +2987,16 @@ BEGIN
   INSERT INTO "switchbackmv_leave_requests".misfits
   SELECT _link, (key).*, "switchbackfn_leave_requests".label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   ON CONFLICT (k1, k2) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keep_riders(_link integer, _riders switchbackfn_leave_requests.riders) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  DELETE FROM "switchbackmv_leave_requests".riders
+  WHERE link = _link AND _riders.settled_below IS NOT NULL AND (run <> _riders.run OR taken_at < _riders.settled_below);
+  INSERT INTO "switchbackmv_leave_requests".riders AS r VALUES (_link, md5(_riders.run || _riders.parcels), _riders.run, _riders.taken_at, _riders.parcels)
+  ON CONFLICT (link, digest) DO UPDATE SET taken_at = greatest(r.taken_at, excluded.taken_at);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.keep_to_link(_link integer) RETURNS void
@@ -2926,6 +3220,9 @@ BEGIN
     END;
   END LOOP;
   _ignored := "switchbackfn_leave_requests".note_reaches(_parcel);
+  IF starts_with(_parcel.settled, '(') THEN
+    PERFORM "switchbackfn_leave_requests".keep_riders(_link, _parcel.settled::"switchbackfn_leave_requests".riders);
+  END IF;
   IF true THEN
     PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]);
   END IF;
@@ -3005,6 +3302,45 @@ EXCEPTION WHEN OTHERS THEN
   RETURN false;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.land_riders(_link integer, _epoch bigint, _since bigint, _digest text) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  SELECT p.* INTO _parcel
+  FROM (SELECT parcels FROM "switchbackmv_leave_requests".riders WHERE digest = _digest LIMIT 1) r,
+    unnest(convert_from(decode(parcels, 'base64'), getdatabaseencoding())::"switchbackfn_leave_requests".parcel[]) p
+  WHERE CASE WHEN (p.stamps::bigint[])[16 + 1] = "switchbackfn_leave_requests".amendment() THEN
+          (SELECT (0 * 1 + 0 / 1)::integer FROM unnest(p.keys::"switchbackfn_leave_requests".key[]) k LIMIT 1) = _link AND _since <= ANY ((p.stamps::bigint[])[:16]) END;
+  IF NOT FOUND THEN
+    RETURN NULL;
+  END IF;
+  _parcel.stamps := array_fill(_epoch, ARRAY[16]) || "switchbackfn_leave_requests".amendment()::bigint;
+  -- Those are this store's own.
+  _parcel.sequences := NULL;
+  RETURN "switchbackfn_leave_requests".land(_link, _parcel);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS switchbackfn_leave_requests.refusal
     LANGUAGE plpgsql
     AS $$
@@ -3061,6 +3397,34 @@ BEGIN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table was truncated, rewritten or altered, and the shard waits for the controllers to readmit it';
   END IF;
   RETURN _epoch;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lend_sequences(_epoch bigint) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _shifts "switchbackfn_leave_requests".shift[];
+  _skipping oid[] := '{}';
+BEGIN
+  IF false AND "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".loans WHERE lent_at = _epoch) THEN
+    IF to_regclass('"switchback_leave_requests".skips') IS NOT NULL THEN
+      _skipping := ARRAY(SELECT coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) FROM "switchback_leave_requests".skips k WHERE name NOT IN (SELECT name FROM "switchbackmv_leave_requests".raised_blocks));
+    END IF;
+    _shifts := ARRAY(
+      SELECT ROW(name, seqmin, high - 100000000, high, true)::"switchbackfn_leave_requests".shift
+      FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass,
+           coalesce(pg_sequence_last_value(seqrelid), seqstart) low,
+           LATERAL (SELECT low + (seqmax / 2 - low / 2) / seqincrement * seqincrement) half(high)
+      WHERE seqmax = start - 1 AND peer_sequences[n] = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE
+        AND NOT "switchbackfn_leave_requests".feeds_others(seqrelid)
+        -- One that no moving column owns may have any user.
+        AND (false OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
+                                        AND refobjid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]))));
+    DELETE FROM "switchbackmv_leave_requests".loans;
+    INSERT INTO "switchbackmv_leave_requests".loans SELECT name, _epoch, was.place, was.called, s.place
+    FROM "switchbackfn_leave_requests".shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name);
+  END IF;
+  RETURN ARRAY(SELECT l FROM "switchbackmv_leave_requests".loans l WHERE lent_at = _epoch);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lend_values(_parcel switchbackfn_leave_requests.parcel) RETURNS text
@@ -3475,6 +3839,12 @@ BEGIN
   RETURN FOUND;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.lock_reconciling_links() RETURNS boolean
+    LANGUAGE sql
+    AS $$
+  SELECT bool_and(pg_try_advisory_xact_lock(4461624999284310016 + link)) IS TRUE FROM "switchbackmv_leave_requests".links WHERE reconciling
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.lock_roots(_keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -3710,6 +4080,31 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.may_be_ahead(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = ANY (_links) AND NOT authority) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
+    SELECT FROM unnest("switchbackfn_leave_requests".relations_of(ARRAY(SELECT to_regclass(unnest(tables)) FROM "switchback_leave_requests".state))) id
+    WHERE pg_stat_get_xact_numscans(id) > 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.may_fire_in_turns() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                 WHERE tginitdeferred AND NOT tgisinternal AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.may_replace() RETURNS boolean
     LANGUAGE sql STABLE
     AS $$
@@ -3927,6 +4322,14 @@ BEGIN
   INSERT INTO "switchback_leave_requests".forms SELECT 'owed', 0, '{}' FROM altered WHERE changes_records LIMIT 1 ON CONFLICT DO NOTHING;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.note_heard(_link integer, _epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
+  INSERT INTO "switchbackmv_leave_requests".heard SELECT _link, token FROM "switchbackfn_leave_requests".running ON CONFLICT (link) DO UPDATE SET run = excluded.run;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.note_key_order(_order json) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -3936,6 +4339,19 @@ BEGIN
     INSERT INTO "switchbackfn_leave_requests".key_order SELECT * FROM json_populate_recordset(NULL::"switchbackfn_leave_requests".key_order, _order)
     ON CONFLICT (holder, name) DO UPDATE SET place = excluded.place;
     PERFORM "switchbackfn_leave_requests".review_keys();
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_loans(_epoch bigint, _loans text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch - 1) THEN
+    DELETE FROM "switchbackmv_leave_requests".loans WHERE returned_at < _epoch;
+    INSERT INTO "switchbackmv_leave_requests".loans SELECT name, lent_at, place, called, high, NULL, (SELECT token FROM "switchbackfn_leave_requests".running)
+    FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) WHERE pg_sequence_last_value(name::regclass) IS NULL ON CONFLICT DO NOTHING;
+    PERFORM "switchbackfn_leave_requests".note_sequences(0, ARRAY(
+      SELECT high FROM "switchbackfn_leave_requests".blocks() LEFT JOIN unnest(_loans::"switchbackmv_leave_requests".loans[]) l USING (name) ORDER BY n));
   END IF;
 END $$;
 
@@ -3997,6 +4413,7 @@ CREATE FUNCTION switchbackfn_leave_requests.note_sequences(_link integer, _peer 
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  PERFORM "switchbackfn_leave_requests".keep_ahead_of(_peer) WHERE true;
   UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
   WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
 END $$;
@@ -4007,8 +4424,11 @@ CREATE FUNCTION switchbackfn_leave_requests.note_sequences_ahead(_link integer, 
 BEGIN
   IF EXISTS (SELECT FROM "switchbackmv_leave_requests".links, unnest(peer_sequences, _peer) s(known, told)
              WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
-    PERFORM "switchbackfn_leave_requests".note_sequences(
-      _link, ARRAY(SELECT _peer[n] + least(1000, greatest(most - _peer[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n));
+    PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(
+      SELECT _peer[n] + CASE WHEN _peer[n] < start THEN 0 ELSE least(1000, greatest(most - greatest(_peer[n], 0), 0) / 256) END
+      FROM "switchbackfn_leave_requests".blocks() ORDER BY n));
+  ELSE
+    PERFORM "switchbackfn_leave_requests".keep_ahead_of(_peer);
   END IF;
 END $$;
 
@@ -4332,10 +4752,13 @@ BEGIN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
   _fit := _fit AND (true OR "switchbackfn_leave_requests".holds_every_record(_link));
-  -- An open slice needs the keys, which would refuse the records that another link is still sending, in any order.
-  IF _fit AND NOT true AND _occasion <> 'HANDOFF' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys)
-     AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> _link) THEN
-    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its foreign keys wait until every shard that it is linked with has been reconciled';
+  -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
+  IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys)) THEN
+    PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> _link;
+  END IF;
+  -- The old store may have drawn since this one's sequences were set.
+  IF true AND NOT true AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT authority) THEN
+    PERFORM "switchbackfn_leave_requests".return_to_blocks();
   END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
@@ -4382,7 +4805,13 @@ DECLARE
   _backlog refcursor := 'switchback_backlog';
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
-  OPEN _backlog SCROLL FOR SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2;
+  -- Each row counts as one record of the link's. So each parcelful of riders goes with one of those, which is sent again.
+  OPEN _backlog SCROLL FOR
+    WITH own AS (SELECT ROW(k.*)::"switchbackfn_leave_requests".key AS key
+                 FROM (SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2) k)
+    SELECT key, NULL::"switchbackfn_leave_requests".key[] AS riders FROM own
+    UNION ALL
+    SELECT (SELECT key FROM own LIMIT 1), "switchbackfn_leave_requests".backlog_of_others(_link) WHERE "switchbackfn_leave_requests".spans_links(_link, '0');
   SELECT "switchbackfn_leave_requests".stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
 END $$;
 
@@ -4481,6 +4910,16 @@ BEGIN
   _parcel.units := _units;
   _parcel.sequences := CASE WHEN true THEN "switchbackfn_leave_requests".sequences() END;
   RETURN _parcel;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_fit(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel := "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+  _unfit "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".unfit_keys(_parcel);
+BEGIN
+  RETURN CASE WHEN _unfit <> '{}' THEN "switchbackfn_leave_requests".pack(_link, ARRAY(SELECT unnest(_keys) EXCEPT SELECT unnest(_unfit)), NULL) ELSE _parcel END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.pack_keys(_link integer, _parts text[]) RETURNS switchbackfn_leave_requests.parcel
@@ -4640,6 +5079,31 @@ BEGIN
   RETURN "switchbackfn_leave_requests".pack_keys(_link, _parts);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.pack_with_riders(_link integer, _keys switchbackfn_leave_requests.key[], _of_all boolean) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+  _others "switchbackfn_leave_requests".parcel[] := '{}';
+  _now xid8 := pg_snapshot_xmax(pg_current_snapshot());
+BEGIN
+  IF 1 > 1 THEN
+    _others := ARRAY(
+      SELECT "switchbackfn_leave_requests".pack_fit(link, array_agg(key))
+      FROM (SELECT (0 * 1 + 0 / 1)::integer AS link, ROW(k.*)::"switchbackfn_leave_requests".key AS key FROM unnest(_keys) k) placed WHERE link <> _link GROUP BY link);
+  END IF;
+  IF cardinality(_others) = 0 THEN
+    RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+  END IF;
+  _parcel := "switchbackfn_leave_requests".pack(_link, ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k WHERE (0 * 1 + 0 / 1)::integer = _link), NULL);
+  _parcel.settled := ROW(
+    (SELECT token FROM "switchbackfn_leave_requests".running), _now,
+    CASE WHEN EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN NULL WHEN _of_all THEN _now
+         ELSE (SELECT "switchbackfn_leave_requests".oldest_poster(link) FROM "switchbackmv_leave_requests".links WHERE link <> _link ORDER BY 1 LIMIT 1) END,
+    encode(convert_to(_others::text, getdatabaseencoding()), 'base64'));
+  RETURN _parcel;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.packed(_values boolean[]) RETURNS bytea
     LANGUAGE sql STABLE
     RETURN record_send(ROW(NULL::bigint[], _values, NULL::numeric[], NULL::double precision[], NULL::date[], NULL::timestamp without time zone[], NULL::timestamp with time zone[], NULL::uuid[], NULL::bytea[], NULL::text[])::switchbackfn_leave_requests.column_values);
@@ -4723,37 +5187,47 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[]) RETURNS void
     LANGUAGE plpgsql
     AS $_$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".park_value(_table, 'unnest($1) r WHERE ' || _same_row, name, is_referred_to, _rows[nth:nth])
+  FROM "switchbackfn_leave_requests".parkable_columns(_name), unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
+  WHERE (parse_ident(assignment, false))[1] = name AND get_bit(_columns[nth], n::integer - 1) = 1;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.park_value(_table text, _wanted text, _column name, _is_referred_to boolean, _row anyarray) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
 DECLARE
-  _members oid[] := to_regclass(_name)::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass(_name)));
-  _cell record;
   _spare text;
 BEGIN
-  IF _members && ARRAY(SELECT "switchbackfn_leave_requests".triggered_tables()) AND EXISTS (
-       SELECT FROM pg_trigger WHERE tgrelid = ANY (_members) AND NOT tgisinternal AND NOT starts_with(tgname, 'switchback_') AND tgtype & 16 > 0 AND tgenabled <> 'D') THEN
-    RETURN;
-  END IF;
-  FOR _cell IN
-    WITH ruled AS MATERIALIZED (
-      SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
-      WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion)
-        AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
-      EXCEPT SELECT unnest("switchbackfn_leave_requests".column_names(confrelid, confkey)) FROM pg_constraint WHERE contype = 'f' AND confrelid = ANY (_members))
-    SELECT attname, nth FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
-    WHERE (parse_ident(assignment, false))[1] = attname AND get_bit(_columns[nth], n::integer - 1) = 1
-  LOOP
-    FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
-                                  'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
-      BEGIN
-        EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM unnest($1) r WHERE %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text',
-                       _cell.attname, _table, _same_row) USING _rows[_cell.nth:_cell.nth];
-        EXIT;
-      -- The value does not suit the column's type, or its rules.
-      EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
-        NULL;
-      END;
-    END LOOP;
+  FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
+                                'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
+    -- Its rows would not follow it back.
+    CONTINUE WHEN _spare = 'NULL' AND _is_referred_to;
+    BEGIN
+      EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text', _column, _table, _wanted)
+      USING _row;
+      EXIT;
+    -- The value does not suit the column's type, or its rules.
+    EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
+      NULL;
+    END;
   END LOOP;
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parkable_columns(_name text) RETURNS TABLE(name name, is_referred_to boolean)
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _members oid[] := to_regclass(_name)::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass(_name)));
+BEGIN
+  RETURN QUERY
+    SELECT attname, bool_or(k.oid IS NOT NULL) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+    LEFT JOIN pg_constraint k ON contype = 'f' AND confrelid = attrelid AND attnum = ANY (confkey)
+    WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion) AND NOT "switchbackfn_leave_requests".hear_of_updates(_members)
+      AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
+    GROUP BY attname
+    HAVING bool_or(coalesce(pg_partition_root(conrelid), conrelid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) OR "switchbackfn_leave_requests".hear_of_updates(ARRAY[conrelid])) IS NOT TRUE;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.part_of_backlog(_link integer, _after bigint, _limit integer) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE plpgsql
@@ -4779,13 +5253,16 @@ CREATE FUNCTION switchbackfn_leave_requests.part_of_backlog(_link integer, _afte
 DECLARE
   _backlog refcursor := 'switchback_backlog';
   _keys "switchbackfn_leave_requests".key[];
-  k "switchbackfn_leave_requests".key;
+  _next record;
 BEGIN
   MOVE ABSOLUTE _after FROM _backlog;
   FOR _n IN 1 .. _limit LOOP
-    FETCH _backlog INTO k;
-    EXIT WHEN NOT FOUND;
-    _keys[_n] := k;
+    FETCH _backlog INTO _next;
+    EXIT WHEN NOT FOUND OR _next.riders IS NOT NULL AND _n > 1;
+    IF _next.riders IS NOT NULL THEN
+      RETURN "switchbackfn_leave_requests".pack_with_riders(_link, _next.key || _next.riders, true);
+    END IF;
+    _keys[_n] := _next.key;
   END LOOP;
   RETURN CASE WHEN _keys IS NOT NULL
               THEN "switchbackfn_leave_requests".pack(_link, _keys[:coalesce("switchbackfn_leave_requests".parcelful(_keys), _limit)], NULL) END;
@@ -4839,6 +5316,13 @@ CREATE FUNCTION switchbackfn_leave_requests.pinned_settings() RETURNS text[]
     AS $$
 BEGIN
   RETURN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('work_mem'), pg_catalog.current_setting('enable_seqscan'), pg_catalog.current_setting('enable_bitmapscan'), pg_catalog.current_setting('jit'), pg_catalog.current_setting('max_parallel_workers_per_gather'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')];
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.place_of(_sequence text, OUT _place bigint) RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  EXECUTE 'SELECT last_value FROM ' || _sequence INTO _place;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.place_of_mark(_link integer, _readmit bigint, _in_old bigint, _in_new bigint, _amendment integer) RETURNS bigint
@@ -5043,13 +5527,15 @@ BEGIN
   PERFORM pg_stat_clear_snapshot();
   RETURN QUERY
     SELECT p.gid, pg_get_userbyid(ownerid), split_part(p.gid, ':', 5)::bigint, split_part(p.gid, ':', 6)::bigint,
-           (extract(epoch FROM clock_timestamp() - p.prepared) * 1000)::bigint,
-           NOT EXISTS (
-             SELECT FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
-             WHERE (holder.backend_start > p.prepared) IS NOT TRUE
-               AND clock_timestamp() - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')
-                   <= coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, 4000) * interval '1 ms')
-    FROM pg_prepared_xact() p
+           greatest(0, coalesce(silent_millis - (hold_millis - 4000),
+                                extract(epoch FROM clock_timestamp() - p.prepared) * 1000))::bigint,
+           (silent_millis <= hold_millis) IS NOT TRUE
+    FROM pg_prepared_xact() p,
+      LATERAL (SELECT coalesce(nullif(split_part(p.gid, ':', 7), '')::integer, 4000) AS hold_millis, (
+        SELECT extract(epoch FROM clock_timestamp()
+                                  - least(greatest(p.prepared, holder.state_change), p.prepared + interval '1 min')) * 1000
+        FROM pg_stat_get_activity(split_part(p.gid, ':', 4)::integer) holder
+        WHERE (holder.backend_start > p.prepared) IS NOT TRUE) AS silent_millis) times
     WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
       AND p.gid ~ '^[^:]*:[^:]*(:\d{1,9}){2}(:\d{1,18}){2}(:\d{1,6})?$'
       AND starts_with(p.gid, concat('switchback:leave_requests:', _link, ':'));
@@ -5061,6 +5547,46 @@ CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bi
   SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid, ':', _hold_millis)
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.printed(_id oid, _holder text) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN coalesce("switchbackfn_leave_requests".printed_unless_locked(_id), (
+    SELECT CASE relkind WHEN 'i' THEN left(k.definition, -1) ELSE regexp_replace(k.definition, '^(WITH [(][^)]*[)] )?AS', '') END
+    FROM pg_class c JOIN "switchbackfn_leave_requests".known k ON k.holder = _holder COLLATE "default"
+      AND CASE relkind WHEN 'i' THEN (k.kind, k.name) = ('view''s index', relname::text COLLATE "default") ELSE k.kind IN ('view', 'materialized view') AND k.definition IS NOT NULL END
+    WHERE c.oid = _id AND age(k.xmin) <= age(coalesce((SELECT xmin FROM pg_rewrite WHERE ev_class = _id AND rulename = '_RETURN'),
+                                                       (SELECT xmin FROM pg_index WHERE indexrelid = _id)))
+    LIMIT 1), "switchbackfn_leave_requests".printed_now(_id));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.printed_now(_id oid) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT CASE relkind WHEN 'i' THEN pg_get_indexdef(oid) ELSE pg_get_viewdef(oid) END FROM pg_class WHERE oid = _id
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.printed_unless_locked(_id oid) RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET lock_timeout TO '1ms'
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".printed_now(_id);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.prune_held_back() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  DELETE FROM "switchbackfn_leave_requests".held_back k
+  WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links l JOIN "switchbackfn_leave_requests".valid_fences f USING (link)
+                    WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
+     OR EXISTS (SELECT FROM "switchback_leave_requests".versions t
+       WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.put(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _replace boolean, _cascades text DEFAULT 'never'::text, _steps switchbackfn_leave_requests.step[] DEFAULT NULL::switchbackfn_leave_requests.step[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -5070,7 +5596,10 @@ DECLARE
   _rekeyed boolean := false;
   _mapped boolean;
   _deletes numeric;
+  _before_step numeric;
   _tied regclass[] := ARRAY['public.leave_requests']::text[]::regclass[];
+  -- The keys would refuse _replace.
+  _parks boolean := NOT true AND "switchbackfn_leave_requests".holds_keys();
   _ignored text;
 BEGIN
   _tied := CASE WHEN "switchbackfn_leave_requests".ties(_tied) <> '{}' THEN _tied END;
@@ -5079,7 +5608,7 @@ BEGIN
     _deletes := CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END;
   END IF;
   SET CONSTRAINTS ALL DEFERRED;
-  _ignored := set_config('switchback.keys_being_put_1038803020', _keys::text, true);
+  _ignored := concat(set_config('switchback.keys_being_put_1038803020', _keys::text, true), CASE WHEN _parks THEN set_config('switchback.parking_1038803020', 'on', true) END);
   IF _mapped THEN
     _ignored := "switchbackfn_leave_requests".store_mapped_steps(_steps, _tied);
   ELSIF _steps IS NOT NULL THEN
@@ -5088,19 +5617,27 @@ BEGIN
       FROM unnest(_steps) WHERE ended GROUP BY step ORDER BY step
     LOOP
       _ignored := set_config('switchback.updated_1038803020', CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
+      _before_step := CASE WHEN _rekeyed AND NOT _step.rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END;
       _ignored := "switchbackfn_leave_requests".store_watched(_step.keys, _step.records, _replace,
         CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END, _tied);
+      -- Those of a step that changed no key are real.
+      _deletes := _deletes + CASE WHEN _before_step IS NULL THEN 0 ELSE "switchbackfn_leave_requests".noticed_deletes() - _before_step END;
     END LOOP;
   END IF;
   -- A row of a table that the old store lacks may have another key here.
   _ignored := set_config('switchback.updated_1038803020', CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND false THEN 'rows' ELSE '' END, true);
-  _ignored := "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END, _tied);
+  _cascades := CASE WHEN _rekeyed THEN 'never' ELSE _cascades END;
+  IF current_setting('switchback.parking_1038803020', true) = 'on' AND NOT _replace THEN
+    _ignored := "switchbackfn_leave_requests".store_mending(_keys, _records, _cascades);
+  ELSE
+    _ignored := "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, _cascades, _tied);
+  END IF;
   _ignored := set_config('switchback.updated_1038803020', '', true);
   IF (CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;
-  SET CONSTRAINTS ALL IMMEDIATE;
-  _ignored := set_config('switchback.keys_being_put_1038803020', '', true);
+  _ignored := "switchbackfn_leave_requests".fire_now('ALL');
+  _ignored := concat(set_config('switchback.keys_being_put_1038803020', '', true), CASE WHEN _parks THEN set_config('switchback.parking_1038803020', '', true) END);
   _ignored := "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
 END $$;
 
@@ -5153,6 +5690,48 @@ EXCEPTION
   WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
     RETURN false;
 END $_$;
+
+CREATE TABLE switchbackmv_leave_requests.raised_blocks (
+    name text NOT NULL,
+    start bigint NOT NULL,
+    own_max bigint NOT NULL
+);
+
+CREATE FUNCTION switchbackfn_leave_requests.raise_blocks(_raised switchbackmv_leave_requests.raised_blocks[]) RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    SET client_min_messages TO 'warning'
+    AS $$
+DECLARE
+  _s record;
+BEGIN
+  FOR _s IN
+    SELECT name, r.start, r.own_max, b.most, n FROM unnest(_raised) r JOIN "switchbackfn_leave_requests".blocks() b USING (name) WHERE r.start > b.start ORDER BY n
+  LOOP
+    INSERT INTO "switchbackmv_leave_requests".raised_blocks VALUES (_s.name, _s.start, _s.own_max) ON CONFLICT (name) DO UPDATE SET start = _s.start;
+    CONTINUE WHEN NOT true;
+    CREATE TABLE IF NOT EXISTS "switchback_leave_requests".skips (
+      name text PRIMARY KEY,
+      id oid NOT NULL,           -- finds it once it has been renamed
+      cap bigint NOT NULL,       -- the last value before those to skip
+      given bigint NOT NULL,     -- the last of them
+      due bigint NOT NULL,       -- it skips once it has come this far
+      resume bigint NOT NULL,
+      own_max bigint);           -- its MAXVALUE, unless that was its type's
+    DELETE FROM "switchback_leave_requests".skips k WHERE coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) = _s.name::regclass;
+    INSERT INTO "switchback_leave_requests".skips
+    SELECT _s.name, seqrelid, _s.start - 1, _s.start, _s.start - least(_s.start, _s.most - _s.start) / 8, _s.start, nullif(_s.own_max, (2::numeric ^ (8 * t.typlen - 1) - 1)::bigint)
+    FROM pg_sequence JOIN pg_type t ON t.oid = seqtypid WHERE seqrelid = _s.name::regclass;
+    EXECUTE format('ALTER SEQUENCE %s MAXVALUE %s', _s.name, _s.start - 1);
+    PERFORM "switchbackfn_leave_requests".note_sequences(0, array_fill(NULL::bigint, ARRAY[_s.n::integer - 1]) || _s.start);
+  END LOOP;
+EXCEPTION
+  WHEN lock_not_available OR deadlock_detected THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a sequence is in use';
+  WHEN raise_exception OR insufficient_privilege THEN
+    -- No event trigger may stop a handoff.
+    RETURN;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
     LANGUAGE plpgsql
@@ -5411,8 +5990,13 @@ UNION ALL
 SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) y WHERE u.id <> ALL (_views)
              UNION ALL -- As the objects of fact_kinds.sql.
 SELECT 'TABLE', c.relowner, c.relacl, v.definition,
-       CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
-FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
+       CASE c.relkind WHEN 'v' THEN format('DO %L; CREATE OR REPLACE VIEW %s %s', renaming, o.identity, v.definition) END, NULL
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', "switchbackfn_leave_requests".printed(c.oid, o.identity)) v(definition),
+  format($do$ BEGIN
+    EXECUTE (SELECT concat(string_agg(format('ALTER VIEW %%s RENAME %%I TO %%I;', attrelid::regclass, attname, wanted), '' ORDER BY attnum))
+             FROM pg_attribute JOIN unnest(%L::name[]) WITH ORDINALITY wanted ON ordinality = attnum
+             WHERE attrelid = to_regclass(%L) AND attname <> wanted);
+  END $do$, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum), o.identity) renaming
 WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)) x(keyword, owner, acl, definition, make, version)
     WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
@@ -5473,6 +6057,25 @@ FROM used u JOIN pg_constraint k ON u.class = 'pg_type'::regclass AND k.contypid
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (SELECT holder, root, 'default of', attname::text, expression, altering || 'SET DEFAULT ' || expression || ';', altering || 'DROP DEFAULT;'
 FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_get_expr(adbin, adrelid) expression WHERE attgenerated = ''
 UNION ALL
+-- What a partition does not have from its table. That goes, too, when the table is given the same.
+SELECT t.holder, t.root, own.kind, a.attname, own.change, own_altering || own.change || ';', format('DO %L;', own.undoing)
+FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND a.attgenerated = ''
+  JOIN own_column r ON (r.holder, r.attname) = (t.root, a.attname) AND (a.atthasdef OR r.atthasdef OR a.attnotnull > r.attnotnull),
+  LATERAL (SELECT format('ALTER TABLE IF EXISTS ONLY %s ALTER %I ', t.holder, a.attname)) s(own_altering),
+  LATERAL (SELECT (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)),
+                  (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (r.attrelid, r.attnum)) OFFSET 0) d(own, common),
+  LATERAL (
+    SELECT 'partition''s default of', coalesce('SET DEFAULT ' || d.own, 'DROP DEFAULT'), format($do$ BEGIN
+        EXECUTE %L || coalesce((SELECT 'SET DEFAULT ' || pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute
+                                ON (attrelid, attnum) = (adrelid, adnum) WHERE (attrelid, attname) = (%L::regclass, %L)), 'DROP DEFAULT');
+      END $do$, own_altering, t.root, a.attname)
+    WHERE d.own IS DISTINCT FROM common
+    UNION ALL
+    SELECT 'partition''s NOT NULL on', 'SET NOT NULL',
+           format('BEGIN %sDROP NOT NULL; EXCEPTION WHEN invalid_table_definition THEN NULL; END', own_altering)
+    WHERE a.attnotnull > r.attnotnull) own(kind, change, undoing)
+WHERE t.oid <> ALL (_top)
+UNION ALL
 SELECT holder, root, 'expression of', attname, pg_get_expr(adbin, adrelid), NULL, NULL
 FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attgenerated <> ''
 UNION ALL
@@ -5528,6 +6131,9 @@ FROM used u JOIN pg_type y ON (y.tableoid, y.oid) = (u.class, u.id) AND y.typtyp
      LATERAL (VALUES ('default', 'DEFAULT ' || pg_get_expr(y.typdefaultbin, 0)), ('NOT NULL', CASE WHEN y.typnotnull THEN 'NOT NULL' END)) s(kind, value)
 WHERE s.value IS NOT NULL
 UNION ALL
+SELECT u.holder, NULL, 'aggregate''s steps', '', ROW(aggtransfn::regprocedure, aggfinalfn::regprocedure, aggcombinefn::regprocedure, agginitval)::text, NULL, NULL
+FROM used u JOIN pg_aggregate ON u.class = 'pg_proc'::regclass AND aggfnoid = u.id
+UNION ALL
 SELECT u.holder, NULL, 'cache', '', seqcache::text, format('ALTER SEQUENCE %s CACHE %s;', u.holder, seqcache), NULL
 FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.id) s(holder, root, kind, name, definition, make, unmake)
     UNION ALL
@@ -5535,6 +6141,21 @@ FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.
            CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
                 THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
     FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL SELECT *, NULL, NULL, NULL, NULL FROM (-- What is attached to some views: the holder, kind, name and definition of each, and the statements that make and drop it.
+SELECT holder, 'view''s ' || kind AS kind, name, definition, dropping || definition AS make, dropping AS unmake
+FROM unnest(_views) v(id), LATERAL (SELECT identity FROM pg_identify_object('pg_class'::regclass, id, 0)) o(holder), LATERAL (
+  SELECT 'trigger', tgname::text, pg_get_triggerdef(oid) || ';', format('DROP TRIGGER IF EXISTS %I ON %s;', tgname, holder)
+  FROM pg_trigger WHERE tgrelid = id AND tgname NOT LIKE '%switchback\_%'
+  UNION ALL
+  SELECT 'rule', rulename, pg_get_ruledef(oid), format('DROP RULE IF EXISTS %I ON %s;', rulename, holder)
+  FROM pg_rewrite WHERE ev_class = id AND rulename <> '_RETURN'
+  UNION ALL
+  SELECT 'default of', attname, altering || 'SET DEFAULT ' || pg_get_expr(adbin, id) || ';', altering || 'DROP DEFAULT;'
+  FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), format('ALTER VIEW IF EXISTS %s ALTER %I ', holder, attname) altering
+  WHERE adrelid = id
+  UNION ALL
+  SELECT 'index', relname, "switchbackfn_leave_requests".printed(oid, holder) || ';', format('DROP INDEX IF EXISTS %s;', oid::regclass)
+  FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = id AND indisvalid) part(kind, name, definition, dropping)) s
     UNION ALL
     SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE false
     UNION ALL
@@ -5771,7 +6392,8 @@ BEGIN
   IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
-  -- The server's other links are in doubt from now too, since each may know of sequence values that this disk has forgotten.
+  PERFORM "switchbackfn_leave_requests".doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE boot = _boot);
+  -- The server's other links are in doubt from now too, since each may have records or sequence values that this disk lacks.
   UPDATE "switchbackmv_leave_requests".links SET doubt = true WHERE link IN (SELECT link FROM "switchbackmv_leave_requests".fences WHERE boot <> _boot);
   UPDATE "switchbackmv_leave_requests".fences SET boot = _boot WHERE link = _link AND boot <> _boot;
   IF FOUND THEN
@@ -5815,6 +6437,13 @@ CREATE FUNCTION switchbackfn_leave_requests.refuse_cancelled() RETURNS void
     AS $$
 BEGIN
   RAISE check_violation USING MESSAGE = 'a trigger or rule on the table cancelled the write';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_for_other_links() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE SQLSTATE 'SB425' USING MESSAGE = 'a restarted server waits until every shard that it is linked with has been reconciled';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.refuse_keyless() RETURNS trigger
@@ -6037,6 +6666,14 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_no_doubt() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt;
+  DELETE FROM "switchbackmv_leave_requests".riders WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_no_hidden_rows(_names text[]) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -6097,6 +6734,22 @@ BEGIN
       MESSAGE = format('switchback: %s was rewritten after this transaction took its snapshot', _table), HINT = 'Retry the transaction.';
   END IF;
   RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_none_lost_beside(_link integer, _gaps bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _other integer;
+BEGIN
+  FOREACH _other IN ARRAY array_remove(ARRAY[0], _link) LOOP
+    FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_other, 0) LOOP
+      IF "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".in_slot(_other, _number)) THEN
+        PERFORM "switchbackfn_leave_requests".require_none_missed(link, _gaps) FROM "switchbackfn_leave_requests".valid_fences
+        WHERE link = _other AND bucket = 0 AND NOT alone;
+      END IF;
+    END LOOP;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.require_none_missed(_link integer, _gaps bigint) RETURNS void
@@ -6162,12 +6815,13 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_shareable() RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.require_shareable(_lands boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
   IF (CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".runs_users_code_when_planned() ELSE "switchbackfn_leave_requests".runs_users_code() END) THEN
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".runs_users_code_when_planned() ELSE "switchbackfn_leave_requests".runs_users_code() END)
+     OR _lands AND "switchbackfn_leave_requests".has_deferred_key_that_stays() THEN
     RAISE lock_not_available USING MESSAGE = 'the tables'' triggers or functions could tell that clients share a transaction, so each gets its own';
   END IF;
 END $$;
@@ -6204,7 +6858,8 @@ DECLARE
   _changed text := "switchbackfn_leave_requests".written_catalog();
 BEGIN
   IF _changed IS NULL AND EXISTS (SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true))) THEN
-    IF NOT "switchbackfn_leave_requests".facts_are_known() THEN
+    _changed := "switchbackfn_leave_requests".altered_relation();
+    IF _changed IS NULL AND NOT "switchbackfn_leave_requests".facts_are_known() THEN
       _changed := coalesce("switchbackfn_leave_requests".changed_definition(), "switchbackfn_leave_requests".bypassed_table());
     END IF;
   END IF;
@@ -6348,6 +7003,25 @@ BEGIN
   WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND t.epoch < f.epoch;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.return_to_blocks(_names text[] DEFAULT ARRAY['public.leave_requests_id_seq'::text]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _s record;
+BEGIN
+  FOR _s IN
+    SELECT name, place, CASE WHEN place < first THEN first ELSE place - (place - first) % seqincrement + 1000 * seqincrement END AS home
+    FROM "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass, "switchbackfn_leave_requests".place_of(name) place,
+      LATERAL (SELECT greatest(start, seqstart)) f(first)
+    WHERE start IS NOT NULL AND name = ANY (_names) AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed)
+      AND (place < first OR seqstart >= start AND (place - first) % seqincrement <> 0 AND NOT true)
+  LOOP
+    PERFORM pg_advisory_xact_lock(1398227473, _s.name::regclass::integer);
+    PERFORM setval(_s.name, _s.home, false)
+    WHERE "switchbackfn_leave_requests".place_of(_s.name) < _s.home AND _s.home <= (SELECT seqmax FROM pg_sequence WHERE seqrelid = _s.name::regclass);
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.review_keys() RETURNS void
     LANGUAGE plpgsql
     SET lock_timeout TO '50ms'
@@ -6358,6 +7032,24 @@ BEGIN
   INSERT INTO "switchbackfn_leave_requests".unfinished_keys SELECT FROM "switchbackfn_leave_requests".unjoined_keys LIMIT 1;
 EXCEPTION WHEN lock_not_available THEN
   INSERT INTO "switchbackfn_leave_requests".unfinished_keys DEFAULT VALUES;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.riders_after(_link integer, _digest text, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  SELECT ARRAY[digest], ROW(run, taken_at, NULL, parcels)::text INTO ends, parcel.settled
+  FROM "switchbackmv_leave_requests".riders WHERE link = _link AND digest > _digest ORDER BY digest LIMIT 1;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.riders_due(_link integer) RETURNS SETOF text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF 1 > 1 AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND doubt) THEN
+    PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE "switchbackfn_leave_requests".awaits_riders(link);
+    RETURN QUERY SELECT digest FROM "switchbackmv_leave_requests".riders WHERE link <> _link GROUP BY digest ORDER BY max(taken_at::text::numeric) DESC;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.roll_forward(_link integer, _run bigint, _xid bigint, _number integer, _parcel switchbackfn_leave_requests.parcel) RETURNS text
@@ -6655,7 +7347,7 @@ BEGIN
   IF _lone <> '' THEN
     _keys := ARRAY[_lone::"switchbackfn_leave_requests".key];
     _links := ARRAY[current_setting('switchback.written_link_1038803020')::integer];
-  ELSIF _own IS NOT NULL THEN
+  ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN "switchbackfn_leave_requests".has_written() ELSE _own IS NOT NULL END) THEN
     WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*)
     SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
            array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0),
@@ -6745,9 +7437,24 @@ END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.sequences() RETURNS bigint[]
     LANGUAGE plpgsql
+    SET lock_timeout TO '20ms'
     AS $$
+DECLARE
+  _altered oid[] := '{}';
 BEGIN
-  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
+  IF NOT true THEN
+    RETURN '{}';
+  END IF;
+  LOOP
+    BEGIN
+      RETURN ARRAY(SELECT CASE WHEN name::regclass <> ALL (_altered) THEN pg_sequence_last_value(name::regclass) END
+                   FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
+    EXCEPTION WHEN lock_not_available THEN
+      _altered := _altered || ARRAY(
+        SELECT relation FROM pg_locks WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+    END;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.serve_alone(_link integer, _epoch bigint) RETURNS void
@@ -6904,6 +7611,47 @@ BEGIN
   RETURN CASE WHEN (SELECT settled FROM "switchbackfn_leave_requests".summary()) THEN '' ELSE 'unsettled' END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.shift_sequences(_shifts switchbackfn_leave_requests.shift[]) RETURNS SETOF switchbackfn_leave_requests.shift
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _s "switchbackfn_leave_requests".shift;
+  _before "switchbackfn_leave_requests".shift;
+  _read oid[];
+  _drawn oid[];
+BEGIN
+  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE mode <> 'AccessShareLock') INTO _read, _drawn
+  FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+  WHERE relation IS NOT NULL AND (pid IS NULL OR application_name <> 'switchback') AND _shifts <> '{}'
+    AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database());
+  _shifts := ARRAY(SELECT s FROM unnest(_shifts) s WHERE (s.name::regclass = ANY (_drawn)) IS NOT TRUE
+                   ORDER BY array_position(ARRAY['public.leave_requests_id_seq']::text[], s.name));
+  BEGIN
+    -- Either keeps nextval out between our read and our write. The first waits for no backup, but writes the catalog,
+    -- which has all definitions compared again.
+    FOREACH _s IN ARRAY _shifts LOOP
+      EXECUTE 'ALTER SEQUENCE ' || _s.name || (
+        SELECT CASE WHEN oid = ANY (_read) THEN ' CACHE ' || seqcache ELSE ' OWNER TO ' || relowner::regrole END
+        FROM pg_class JOIN pg_sequence ON seqrelid = oid WHERE oid = _s.name::regclass);
+    END LOOP;
+  EXCEPTION
+    WHEN lock_not_available OR deadlock_detected THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'a sequence is in use';
+    WHEN OTHERS THEN
+      -- No event trigger may stop a handoff.
+      RETURN;
+  END;
+  FOREACH _s IN ARRAY _shifts LOOP
+    _before := _s;
+    EXECUTE 'SELECT last_value, is_called FROM ' || _s.name INTO _before.place, _before.called;
+    IF _before.place BETWEEN _s.lowest AND _s.highest THEN
+      PERFORM setval(_s.name, _s.place, _s.called);
+      RETURN NEXT _before;
+    END IF;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.show_enums() RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -6934,6 +7682,16 @@ BEGIN
   RETURN (SELECT jsonb_object_agg(link, ARRAY(
             SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', link, '_', n))::oid FROM generate_series(0, 64) n))
           FROM unnest(ARRAY[0]) link);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.spans_links(_link integer, _oldest xid8) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN 1 > 1 AND EXISTS (
+    SELECT FROM (SELECT DISTINCT xid FROM (
+                   SELECT xid FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = _link AND poster >= _oldest ORDER BY poster OFFSET 0) e WHERE xid <> 0) own,
+      LATERAL (SELECT FROM "switchbackmv_leave_requests".outbox WHERE xid = own.xid AND xid <> 0 AND link <> _link LIMIT 1) other);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.spellings() RETURNS TABLE(relation regclass, name name, type regtype, type_name text, default_value text)
@@ -6978,7 +7736,7 @@ DECLARE
   _gaps bigint := 0;
   _pass_digest text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences) THEN
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".readable_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
   IF NOT true THEN
@@ -6987,9 +7745,10 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', true, 'gaps', _gaps,
-                              'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'links', jsonb_agg(l))
+                              'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true,
+                              'fires_in_turns', CASE WHEN true THEN false ELSE "switchbackfn_leave_requests".may_fire_in_turns() END, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
-          FROM "switchbackfn_leave_requests".valid_fences GROUP BY link) l);
+          FROM "switchbackfn_leave_requests".readable_fences GROUP BY link) l);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.status_of(_xid bigint) RETURNS text
@@ -7010,6 +7769,60 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".lock_roots(_keys), "switchbackfn_leave_requests".bump(_keys, 0);
   RETURN ARRAY(SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
                WHERE EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_all_held_back(_link integer, _epoch bigint) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _altering text[] := '{}';
+  _context text;
+  _reason text;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_fill(_epoch, ARRAY[16]));
+  PERFORM "switchbackfn_leave_requests".lock_link(link) FROM (SELECT link FROM "switchbackmv_leave_requests".links WHERE reconciling ORDER BY link) l;
+  PERFORM "switchbackfn_leave_requests".prune_held_back();
+  LOOP
+    BEGIN
+      EXECUTE array_to_string(_altering || ''::text, ' DEFERRABLE;');
+      PERFORM "switchbackfn_leave_requests".store_in_parts();
+      EXECUTE array_to_string(_altering || ''::text, ' NOT DEFERRABLE;');
+      RETURN NULL;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+      _reason := "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context);
+      IF _reason IS NULL THEN
+        RAISE;
+      END IF;
+      EXIT WHEN SQLSTATE <> '23503' OR _altering <> '{}';
+      _altering := ARRAY(
+        SELECT format('ALTER TABLE %s ALTER CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint
+        WHERE contype = 'f' AND NOT condeferrable AND conparentid = 0 AND conrelid = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) AND confrelid = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) ORDER BY conrelid);
+      EXIT WHEN _altering = '{}';
+    END;
+  END LOOP;
+  -- Of a few, the landing has named one.
+  RETURN (SELECT format('the old store has restarted, and cannot take back records that fit only together: %s', _reason)
+          FROM "switchbackfn_leave_requests".held_back OFFSET 1000 LIMIT 1);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.store_as_one(_link integer, _items switchbackfn_leave_requests.item[], _clash boolean) RETURNS boolean
@@ -7412,6 +8225,27 @@ BEGIN
   RETURN true;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.store_in_parts() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  SET CONSTRAINTS ALL DEFERRED;
+  PERFORM set_config('switchback.parking_1038803020', 'on', true);
+  FOR _keys IN
+    SELECT array_agg(key) FROM (
+      SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key AS key, CASE WHEN record IS NOT NULL AND NOT clash
+        THEN sum(octet_length(record) + 1000) OVER (ROWS UNBOUNDED PRECEDING) / 2097152 END AS part
+      FROM "switchbackfn_leave_requests".held_back) parted GROUP BY part ORDER BY part NULLS LAST
+  LOOP
+    PERFORM "switchbackfn_leave_requests".store_part(_keys);
+  END LOOP;
+  PERFORM set_config('switchback.parking_1038803020', '', true), set_config('switchback.keys_being_put_1038803020', '{}', true);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  DELETE FROM "switchbackfn_leave_requests".held_back;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.store_items(_link integer, _items switchbackfn_leave_requests.item[]) RETURNS text
     LANGUAGE plpgsql
     AS $$
@@ -7493,6 +8327,39 @@ BEGIN
       IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
         RAISE;
       END IF;
+    END;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_mending(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[], _cascades text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _reached text;
+  _others "switchbackfn_leave_requests".key[];
+BEGIN
+  _records := ARRAY(SELECT _records[n] FROM generate_subscripts(_keys, 1) n ORDER BY n);
+  LOOP
+    BEGIN
+      PERFORM set_config('switchback.keys_being_put_1038803020', _keys::text, true);
+      PERFORM "switchbackfn_leave_requests".store_watched(_keys, _records, false, _cascades, ARRAY['public.leave_requests']::text[]::regclass[]);
+      PERFORM "switchbackfn_leave_requests".store_watched(_keys, _records, false, 'never', ARRAY['public.leave_requests']::text[]::regclass[]);
+      PERFORM "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys)) WHERE _others IS NOT NULL;
+      RETURN;
+    EXCEPTION WHEN restrict_violation THEN
+      GET STACKED DIAGNOSTICS _reached = PG_DATATYPE_NAME;
+      IF _reached = '' THEN
+        RAISE;
+      END IF;
+      _others := ARRAY(SELECT unnest(_reached::"switchbackfn_leave_requests".key[]) EXCEPT SELECT unnest(_keys));
+      PERFORM "switchbackfn_leave_requests".lock_roots(_others);
+      -- Storing them again must lose no column and no write, and fire no trigger.
+      IF NOT "switchbackfn_leave_requests".may_replace() OR ("switchbackfn_leave_requests".read_out(_others))._unfit <> '{}' OR EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_among((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]))
+         OR false AND NOT true OR EXISTS (SELECT FROM (SELECT unnest(_others) AS key) k WHERE "switchbackfn_leave_requests".is_served(key)) THEN
+        RAISE restrict_violation USING MESSAGE = SQLERRM;
+      END IF;
+      SELECT _keys || _others, _records || "switchbackfn_leave_requests".load_old(_others), 'never' INTO _keys, _records, _cascades;
     END;
   END LOOP;
 END $$;
@@ -7918,7 +8785,7 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
     SET CONSTRAINTS ALL DEFERRED;
     _ignored := set_config('switchback.keys_being_put_1038803020', ARRAY[k]::text, true);
     _ignored := "switchbackfn_leave_requests".store_exactly_one(k, _given);
-    SET CONSTRAINTS ALL IMMEDIATE;
+    _ignored := "switchbackfn_leave_requests".fire_now('ALL');
     _ignored := set_config('switchback.keys_being_put_1038803020', '', true);
     -- Only land keeps a note of that.
     IF NOT true AND current_setting('switchback.reached', true) <> '' THEN
@@ -7931,6 +8798,22 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
   IF (_given *= _after OR "switchbackfn_leave_requests".same(_given, _after)) IS NOT TRUE THEN
     PERFORM "switchbackfn_leave_requests".require_same(ARRAY[k], ARRAY[_given], ARRAY[_after]);
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.store_part(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _items "switchbackfn_leave_requests".item[];
+  _records "switchbackfn_leave_requests".record[];
+BEGIN
+  _items := ARRAY(SELECT ROW(ROW(k."k1", k."k2"), epoch, counter, "switchbackfn_leave_requests".record_of(record), link, false)::"switchbackfn_leave_requests".item
+                  FROM unnest(_keys) k, LATERAL (SELECT link, epoch, counter, record FROM "switchbackfn_leave_requests".held_back t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) held);
+  SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
+  PERFORM "switchbackfn_leave_requests".store_mending(_keys, _records, 'never');
+  PERFORM "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys)), "switchbackfn_leave_requests".set_versions(_items);
+  PERFORM "switchbackfn_leave_requests".note_changed(unit::integer, array_agg(key)) FROM unnest(_items) GROUP BY unit;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.store_sealed(_link integer, _parcel switchbackfn_leave_requests.parcel, _written_steps text) RETURNS switchbackfn_leave_requests.refusal
@@ -7971,7 +8854,7 @@ BEGIN
     END IF;
   END IF;
   IF _is_shared THEN
-    _ignored := "switchbackfn_leave_requests".require_shareable();
+    _ignored := "switchbackfn_leave_requests".require_shareable(_lands => true);
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
   _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
@@ -7980,7 +8863,7 @@ BEGIN
     RETURN _refusal;
   END IF;
   IF _is_shared THEN
-    _ignored := "switchbackfn_leave_requests".require_shareable();
+    _ignored := "switchbackfn_leave_requests".require_shareable(_lands => true);
   END IF;
   _ignored := "switchbackfn_leave_requests".keep_added(_parcel, _items);
   IF true THEN
@@ -8055,33 +8938,29 @@ CREATE FUNCTION switchbackfn_leave_requests.store_with_held_back(_link integer, 
     AS $$
 #variable_conflict use_column
 DECLARE
-  _has_room boolean;
   _kept bigint;
   _clashing bigint;
 BEGIN
-  -- Held until the commit. Whoever finds it taken comes again.
-  IF NOT (SELECT bool_and(pg_try_advisory_xact_lock(4461624999284310016 + link)) FROM "switchbackmv_leave_requests".links WHERE reconciling) THEN
-    RETURN false;
-  END IF;
-  DELETE FROM "switchbackfn_leave_requests".held_back k
-  WHERE (k."k1", k."k2") IN (SELECT (i.key).* FROM unnest(_items) i)
-     OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links l JOIN "switchbackfn_leave_requests".valid_fences f USING (link)
-                    WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND l.link = k.link AND l.reconciling AND f.epoch = k.readmit AND NOT f.authority)
-     OR EXISTS (SELECT FROM "switchback_leave_requests".versions t
-       WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter));
-  SELECT count(*) < 20000 AND coalesce(sum(octet_length(record)), 0) < 16777216 INTO _has_room FROM "switchbackfn_leave_requests".held_back;
+  DELETE FROM "switchbackfn_leave_requests".held_back
+  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".held_back t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM (SELECT (key).* FROM unnest(_items)) k));
   WITH kept AS (
     INSERT INTO "switchbackfn_leave_requests".held_back
     SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), "switchbackmv_leave_requests".links l
-    WHERE l.link = _link AND l.reconciling AND (r.clash OR _has_room AND NOT i.unfit)
+    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+  IF _kept = 0 OR NOT "switchbackfn_leave_requests".lock_reconciling_links() OR (
+    SELECT count(*) > 20000 OR sum(octet_length(record)) > 16777216 FROM (TABLE "switchbackfn_leave_requests".held_back LIMIT 20000 + 1) few)
+  THEN
+    RETURN false;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".prune_held_back();
   IF (CASE WHEN _clashing > 0 THEN "switchbackfn_leave_requests".store_held_back(_link, false) END) THEN
     IF _clashing = _kept THEN
       RETURN _kept = cardinality(_items);
     END IF;
   END IF;
-  RETURN CASE WHEN _kept > 0 AND EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE NOT clash) THEN "switchbackfn_leave_requests".store_held_back(_link, true) ELSE false END
+  RETURN CASE WHEN EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE NOT clash) THEN "switchbackfn_leave_requests".store_held_back(_link, true) ELSE false END
      AND _kept = cardinality(_items);
 END $$;
 
@@ -8251,7 +9130,7 @@ BEGIN
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more THEN
+  IF more OR _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest) THEN
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
@@ -8261,9 +9140,9 @@ BEGIN
                  THEN ARRAY(SELECT k.ordinality - 1 FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
                             WHERE ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key = ANY (_whole._held)) END;
     covered := _places[least(_fitting, _whole._taken) + 1] - 1;
-    _keys := _whole._keys;
-  END IF;
-  IF _keys <> '{}' THEN
+    more := more OR _whole._bulk OR _whole._taken < _fitting + cardinality(_keys);
+    parcel := CASE WHEN _whole._keys <> '{}' THEN "switchbackfn_leave_requests".pack_with_riders(_link, _whole._keys, false) END;
+  ELSIF _keys <> '{}' THEN
     parcel := "switchbackfn_leave_requests".pack(_link, _keys, NULL);
   END IF;
 END $$;
@@ -8301,6 +9180,29 @@ BEGIN
       NULL; -- It stays as it was, and is reported as a difference.
     END;
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_back_sequences(_epoch bigint, _loans text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _shifts "switchbackfn_leave_requests".shift[];
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch) THEN
+    WITH ended AS (
+      DELETE FROM "switchbackmv_leave_requests".loans l USING unnest(_loans::"switchbackmv_leave_requests".loans[]) back
+      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*)
+    SELECT array_agg(ROW(name, high, high, place, called)::"switchbackfn_leave_requests".shift) INTO _shifts FROM ended;
+    -- The row makes this happen once. A table that stays may have drawn since, so its sequence only rises.
+    WITH taken AS (
+      INSERT INTO "switchbackmv_leave_requests".loans AS l SELECT * FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) WHERE lent_at = _epoch
+      ON CONFLICT (name) DO UPDATE SET lent_at = _epoch WHERE l.lent_at < _epoch RETURNING name)
+    SELECT _shifts || array_agg(ROW(name, seqmin, CASE WHEN "switchbackfn_leave_requests".feeds_others(seqrelid) THEN place - 1 ELSE seqmax END, place, called)::"switchbackfn_leave_requests".shift)
+    INTO _shifts
+    FROM taken JOIN unnest(_loans::"switchbackmv_leave_requests".loans[]) USING (name) JOIN pg_sequence ON seqrelid = name::regclass
+    WHERE place BETWEEN seqmin AND seqmax;
+    PERFORM "switchbackfn_leave_requests".shift_sequences(_shifts);
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.take_effect() RETURNS void
@@ -8362,6 +9264,7 @@ BEGIN
   WHILE "switchbackfn_leave_requests".in_slot(_link, 0) < _number LOOP
     _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(_link, 0), 1);
   END LOOP;
+  _ignored := "switchbackfn_leave_requests".require_none_lost_beside(_link, _gaps);
   _ignored := "switchbackfn_leave_requests".require_none_missed(_link, _gaps);
   _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, _xid));
 END $$;
@@ -8447,6 +9350,21 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.tend_sequences() RETURNS SETOF text
+    LANGUAGE plpgsql
+    SET lock_timeout TO '50ms'
+    AS $$
+BEGIN
+  IF true AND (SELECT bool_and(authority AND NOT alone) FROM "switchbackfn_leave_requests".valid_fences) THEN
+    RETURN QUERY SELECT name FROM "switchbackmv_leave_requests".links, unnest(ARRAY['public.leave_requests_id_seq']::text[], peer_sequences, "switchbackfn_leave_requests".sequences()) s(name, in_old, here)
+                 WHERE NOT false AND here <= in_old + 1e6 AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed);
+  ELSIF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE authority AND NOT alone) THEN
+    PERFORM "switchbackfn_leave_requests".return_to_blocks();
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _key switchbackfn_leave_requests.key, _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
@@ -8460,19 +9378,21 @@ BEGIN
   WHILE _fresh <> '{}' LOOP
     _further := ARRAY(
       SELECT e.xid FROM unnest(_fresh) k, LATERAL (-- The transactions that have an entry for the record k, and are in no deposit.
-SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
+SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
   AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT 2000 + 1) e EXCEPT SELECT unnest(_xids));
     _xids := _xids || _further;
     _fresh := ARRAY(
       SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key FROM unnest(_further) x(id),
         LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE xid = x.id AND xid <> 0 OFFSET 0) k
-      WHERE k.link = _link LIMIT 2000 + 1);
+      LIMIT 2000 + 1);
     _entries := _entries + cardinality(_fresh);
     EXIT WHEN _entries > 2000;
     _fresh := ARRAY(SELECT unnest(_fresh) EXCEPT SELECT unnest(_keys));
     _keys := _keys || _fresh;
   END LOOP;
-  IF (CASE WHEN _entries > 2000 THEN true WHEN cardinality(_keys) > 1
+  IF (CASE WHEN _entries > 2000 THEN true
+           WHEN 1 > 1 AND EXISTS (SELECT FROM unnest(_keys) k JOIN "switchbackfn_leave_requests".backlogs ON link = (0 * 1 + 0 / 1)::integer AND untied) THEN true
+           WHEN cardinality(_keys) > 1
            THEN "switchbackfn_leave_requests".fitting(trim_array(_keys, 1), 2 * 2097152) IS NOT NULL END) THEN
     _keys := NULL;
   END IF;
@@ -8827,6 +9747,53 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.vacate_referrers(_partition regclass) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _query text := (
+    SELECT string_agg(format('SELECT ROW(%s)::%s.key FROM %s t WHERE (%s) IN (SELECT %s FROM %s)', parts, '"switchbackfn_leave_requests"', conrelid::regclass,
+                             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(conkey, attnum)) FROM pg_attribute
+                              WHERE attrelid = conrelid AND attnum = ANY (conkey)),
+                             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(confkey, attnum)) FROM pg_attribute
+                              WHERE attrelid = confrelid AND attnum = ANY (confkey)),
+                             _partition), ' UNION ALL ')
+    FROM pg_constraint JOIN "switchbackfn_leave_requests".record_keys ON to_regclass(relation) = coalesce(pg_partition_root(conrelid), conrelid)
+    WHERE contype = 'f' AND confrelid = _partition);
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  IF _query IS NULL OR EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_among((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]))
+     OR EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE authority) THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  FOR _keys IN EXECUTE format(
+    'SELECT array_agg(key) FROM (SELECT key, row_number() OVER () / 1000 AS page FROM (SELECT DISTINCT key FROM (%s) found(key)) k) paged GROUP BY page', _query)
+  LOOP
+    INSERT INTO "switchback_leave_requests".repairs (label, rows) SELECT "switchbackfn_leave_requests".label_of(key), "switchbackfn_leave_requests".rows_of(key) FROM (SELECT unnest(_keys) AS key) k;
+    PERFORM "switchbackfn_leave_requests".put(_keys, '{}', false);
+  END LOOP;
+  PERFORM set_config('switchback.landing_1038803020', '', true);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.versions_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.item[]
     LANGUAGE plpgsql STABLE
     AS $$
@@ -8985,7 +9952,7 @@ BEGIN
     EXIT WHEN _bulk AND _taken >= _awaited;
     -- Its writers are tied to each other, so one stands for all.
     _xid := (SELECT xid FROM (-- The transactions that have an entry for the record k, and are in no deposit.
-SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
+SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
   AND pg_visible_in_snapshot(xid::text::xid8, _deposited) IS NOT TRUE LIMIT 2000 + 1) e LIMIT 1);
     IF _untied OR _xid = ANY (_large) THEN
       _held := _held || k;
@@ -9064,7 +10031,7 @@ CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RET
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
+  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - greatest(_known[n], 0), 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
@@ -9255,7 +10222,8 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 
     _records := "switchbackfn_leave_requests".load_old(_keys);
     _ignored := "switchbackfn_leave_requests".require_kept(_keys, _given, _records);
-        _ignored := concat("switchbackfn_leave_requests".post(_keys, _atomic), CASE WHEN _mark IS NULL THEN "switchbackfn_leave_requests".note_written_alone() END);
+        _ignored := concat("switchbackfn_leave_requests".post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'),
+                       CASE WHEN _mark IS NULL THEN "switchbackfn_leave_requests".note_written_alone() END);
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
@@ -9502,7 +10470,8 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
         IF current_setting('switchback.captured', true) = 'on' THEN
           _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
         END IF;
-        INSERT INTO "switchbackmv_leave_requests".outbox VALUES (_link, k."k1", k."k2", _answer.epoch, _answer.counter, 0)
+        INSERT INTO "switchbackmv_leave_requests".outbox VALUES (_link, k."k1", k."k2", _answer.epoch, _answer.counter,
+          CASE WHEN current_setting('switchback.captured', true) = 'on' THEN pg_current_xact_id()::text::bigint ELSE 0 END)
         RETURNING NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t
           WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
@@ -9761,6 +10730,25 @@ BEGIN
   RETURN "switchbackfn_leave_requests".begin_sql(placement);
 END $$;
 
+CREATE FUNCTION switchbacksql_leave_requests.copies_read(datasets text[]) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _dataset text;
+  _function regproc;
+  _links jsonb;
+  _read jsonb := '{}';
+BEGIN
+  FOREACH _dataset IN ARRAY datasets LOOP
+    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+    CONTINUE WHEN _function IS NULL;
+    EXECUTE format('SELECT %s()', _function) INTO _links;
+    _read := _read || jsonb_build_object(_dataset, _links);
+  END LOOP;
+  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+END $$;
+
 CREATE FUNCTION switchbacksql_leave_requests.doubt(transaction_id bigint) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -9785,12 +10773,16 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate',
+    'gate', _gate || '.gate', 'tells_copies', true,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
-  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
-  INTO type_names
+  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}'),
+         -- The binary form of these holds other types' numbers.
+         admission::jsonb || jsonb_build_object('containers', coalesce(
+           jsonb_object_agg(t.oid, CASE t.typsend WHEN 'array_send'::regproc THEN 'ARRAY' ELSE 'COMPOSITE' END)
+             FILTER (WHERE t.typsend IN ('array_send'::regproc, 'record_send'::regproc)), '{}'))
+  INTO type_names, admission
   FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
   WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
@@ -9820,6 +10812,57 @@ CREATE FUNCTION switchbacksql_leave_requests.keep_spots() RETURNS void
     AS $$
 BEGIN
   PERFORM set_config('switchback.spots', coalesce("switchbackfn_leave_requests".spots_read()::text, ''), false);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.links_read() RETURNS jsonb
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _run text;
+  _relations oid[];
+BEGIN
+  IF true OR to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
+    RETURN NULL;
+  END IF;
+  -- To describe or analyze a table locks it too, and a count of scans may be an earlier transaction's. So it takes both.
+  PERFORM pg_stat_force_next_flush();
+  _relations := "switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]);
+  IF NOT _relations && ARRAY(
+    SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock')
+    OR current_setting('track_counts')::boolean
+       AND NOT EXISTS (SELECT FROM unnest(_relations) id
+                       WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+  THEN
+    RETURN NULL;
+  END IF;
+  _run := (SELECT token FROM "switchback_leave_requests".boot WHERE started_at = pg_postmaster_start_time() AND "switchback_leave_requests".is_at_home(token));
+  IF (SELECT bool_and((authority AND boot = _run) IS TRUE) FROM "switchbackmv_leave_requests".fences) IS NOT TRUE THEN
+    RAISE SQLSTATE 'SB421' USING
+      MESSAGE = format('switchback: this store is not the authority for %s, whose tables the transaction has used', 'leave_requests'),
+      HINT = format('Use them on a connection to the database %s, or cut that dataset over too.', 'leave_requests');
+  END IF;
+  PERFORM "switchbackfn_leave_requests".require_no_orphan(link) FROM "switchbackmv_leave_requests".links;
+  RETURN (SELECT jsonb_agg(l) FROM (
+    SELECT link, true AS open, false AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+    FROM "switchbackmv_leave_requests".fences WHERE NOT alone GROUP BY link) l);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.may_commit(_gaps bigint) RETURNS void
@@ -10036,12 +11079,36 @@ BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL THEN
     RETURN;
   END IF;
-  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".pass WHERE pass = _pass) AND "switchbackfn_leave_requests".has_written() THEN
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".pass WHERE pass = _pass)
+     AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".former_pass WHERE pass = _pass AND now() < begun_before) AND "switchbackfn_leave_requests".has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   PERFORM "switchbackfn_leave_requests".require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
 END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.told_types(known text) RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET lock_timeout TO '50ms'
+    AS $_$
+BEGIN
+  BEGIN
+    INSERT INTO "switchback_leave_requests".told_types
+    SELECT session_user, k.* FROM json_to_recordset(known::json) k(program text, type_name text, number bigint)
+    WHERE k.program ~ '^[0-9a-f]{1,16}$' AND k.type_name ~ '^([0-9a-f]{2}){1,255}$' AND k.number BETWEEN 16384 AND 4294967295
+      AND NOT EXISTS (SELECT FROM "switchback_leave_requests".told_types t
+                      WHERE (t.login, t.program, t.type_name) = (session_user::text COLLATE "default", k.program, k.type_name))
+    LIMIT greatest(0, 1000 - (SELECT count(*) FROM "switchback_leave_requests".told_types WHERE login = session_user))
+    ON CONFLICT DO NOTHING;
+    -- This call is a transaction of its own, and must not wait for a standby.
+    PERFORM set_config('synchronous_commit', 'local', true);
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+  RETURN (SELECT coalesce(json_agg(t), '[]')
+          FROM (SELECT program, type_name, number FROM "switchback_leave_requests".told_types WHERE login = session_user) t);
+END $_$;
 
 CREATE FUNCTION switchbacksql_leave_requests.unseal() RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
@@ -10077,7 +11144,7 @@ CREATE FUNCTION switchbacksql_leave_requests.unsettled(links integer[]) RETURNS 
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links) OR "switchbackfn_leave_requests".may_be_ahead(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
@@ -10235,6 +11302,13 @@ CREATE TABLE switchback_leave_requests.state (
     fields jsonb DEFAULT '[]'::jsonb NOT NULL,
     expansion jsonb,
     CONSTRAINT state_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchback_leave_requests.told_types (
+    login text NOT NULL,
+    program text NOT NULL,
+    type_name text NOT NULL,
+    number bigint NOT NULL
 );
 
 CREATE TABLE switchback_leave_requests.trigger_marks (
@@ -10701,6 +11775,28 @@ UNION ALL
    FROM pg_database
   WHERE (pg_database.datname = current_database());
 
+CREATE TABLE switchbackmv_leave_requests.dropped (
+    origin text NOT NULL
+);
+
+CREATE VIEW switchbackfn_leave_requests.dropped_origins AS
+( SELECT concat_ws(' '::text, 'old 0', a.attrelid, a.attnum) AS concat_ws
+   FROM switchback_leave_requests.state,
+    LATERAL unnest(state.tables) relation(relation),
+    LATERAL ( SELECT pg_attribute.attrelid,
+            pg_attribute.attnum
+           FROM pg_attribute
+          WHERE ((pg_attribute.attrelid = (to_regclass(relation.relation))::oid) AND pg_attribute.attisdropped)
+         OFFSET 0) a
+  ORDER BY a.attrelid, a.attnum)
+UNION (
+         SELECT dropped.origin AS concat_ws
+           FROM switchbackmv_leave_requests.dropped
+        EXCEPT
+         SELECT added_columns.origin AS concat_ws
+           FROM switchbackfn_leave_requests.added_columns
+);
+
 CREATE VIEW switchbackfn_leave_requests.given_keys AS
  SELECT carried.holder,
     carried.kind,
@@ -10769,6 +11865,12 @@ CREATE TABLE switchbackfn_leave_requests.late_posts (
 
 ALTER TABLE ONLY switchbackfn_leave_requests.late_posts REPLICA IDENTITY FULL;
 
+CREATE TABLE switchbackfn_leave_requests.loads_carried (
+    link integer NOT NULL,
+    mark text NOT NULL,
+    upto text[]
+);
+
 CREATE TABLE switchbackfn_leave_requests."migration extract-leave uses this column" (
     id integer
 );
@@ -10806,6 +11908,49 @@ CREATE SEQUENCE switchbackfn_leave_requests.password
     NO MINVALUE
     NO MAXVALUE
     CACHE 1;
+
+CREATE VIEW switchbackfn_leave_requests.valid_fences AS
+ SELECT fences.slice,
+    fences.link,
+    fences.bucket,
+    fences.epoch,
+    fences.authority,
+    fences.alone,
+    fences.stamp,
+    fences.declined,
+    fences.boot
+   FROM switchbackmv_leave_requests.fences
+  WHERE (fences.boot = ( SELECT running.token
+           FROM switchbackfn_leave_requests.running));
+
+CREATE TABLE switchbackmv_leave_requests.links (
+    link integer NOT NULL,
+    admitted_at bigint DEFAULT 0 NOT NULL,
+    readmit bigint DEFAULT 0 NOT NULL,
+    reconciling boolean DEFAULT false NOT NULL,
+    doubt boolean NOT NULL,
+    peer_sequences bigint[],
+    total_records bigint DEFAULT 0 NOT NULL,
+    round bigint DEFAULT 0 NOT NULL,
+    round_fingerprint text,
+    verified_round bigint DEFAULT 0 NOT NULL,
+    verdict_fingerprint text
+);
+
+CREATE VIEW switchbackfn_leave_requests.readable_fences AS
+ SELECT valid_fences.slice,
+    valid_fences.link,
+    valid_fences.bucket,
+    valid_fences.epoch,
+    valid_fences.authority,
+    valid_fences.alone,
+    valid_fences.stamp,
+    valid_fences.declined,
+    valid_fences.boot
+   FROM switchbackfn_leave_requests.valid_fences
+  WHERE (valid_fences.authority OR (NOT true) OR (NOT (EXISTS ( SELECT
+           FROM switchbackmv_leave_requests.links
+          WHERE links.doubt))));
 
 CREATE TABLE switchbackfn_leave_requests.reading (
     catalog_mark text NOT NULL,
@@ -10888,7 +12033,7 @@ CREATE VIEW switchbackfn_leave_requests.triggers AS
    FROM switchback_leave_requests.state s,
     LATERAL unnest(s.tables) t(name),
     pg_trigger g
-  WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
+  WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~ 'switchback_(?!newcomer_)'::text));
 
 CREATE TABLE switchbackfn_leave_requests.unfinished_keys (
     since timestamp with time zone DEFAULT clock_timestamp() NOT NULL
@@ -10905,20 +12050,6 @@ CREATE VIEW switchbackfn_leave_requests.unjoined_keys AS
   WHERE (k.by_leaves AND (NOT (EXISTS ( SELECT
            FROM pg_constraint
           WHERE ((pg_constraint.conrelid = (to_regclass(k.holder))::oid) AND (pg_constraint.conname = k.name))))));
-
-CREATE VIEW switchbackfn_leave_requests.valid_fences AS
- SELECT fences.slice,
-    fences.link,
-    fences.bucket,
-    fences.epoch,
-    fences.authority,
-    fences.alone,
-    fences.stamp,
-    fences.declined,
-    fences.boot
-   FROM switchbackmv_leave_requests.fences
-  WHERE (fences.boot = ( SELECT running.token
-           FROM switchbackfn_leave_requests.running));
 
 CREATE VIEW switchbackfn_leave_requests."wait for contract of extract-leave, or see amend (old)" WITH (security_invoker='true') AS
  SELECT r.employee_id,
@@ -11003,12 +12134,22 @@ CREATE SEQUENCE switchbackmv_leave_requests.floor
     NO MAXVALUE
     CACHE 1;
 
+CREATE TABLE switchbackmv_leave_requests.former_pass (
+    pass text NOT NULL,
+    begun_before timestamp with time zone NOT NULL
+);
+
 CREATE SEQUENCE switchbackmv_leave_requests.gaps
     START WITH 1
     INCREMENT BY 1
     NO MINVALUE
     NO MAXVALUE
     CACHE 1;
+
+CREATE TABLE switchbackmv_leave_requests.heard (
+    link integer NOT NULL,
+    run text NOT NULL
+);
 
 CREATE TABLE switchbackmv_leave_requests.horizons (
     slice integer NOT NULL,
@@ -11020,20 +12161,6 @@ CREATE TABLE switchbackmv_leave_requests.journal (
     link integer NOT NULL,
     place bigint NOT NULL,
     keys text NOT NULL
-);
-
-CREATE TABLE switchbackmv_leave_requests.links (
-    link integer NOT NULL,
-    admitted_at bigint DEFAULT 0 NOT NULL,
-    readmit bigint DEFAULT 0 NOT NULL,
-    reconciling boolean DEFAULT false NOT NULL,
-    doubt boolean NOT NULL,
-    peer_sequences bigint[],
-    total_records bigint DEFAULT 0 NOT NULL,
-    round bigint DEFAULT 0 NOT NULL,
-    round_fingerprint text,
-    verified_round bigint DEFAULT 0 NOT NULL,
-    verdict_fingerprint text
 );
 
 CREATE TABLE switchbackmv_leave_requests.marks (
@@ -11065,6 +12192,17 @@ CREATE TABLE switchbackmv_leave_requests.move (
     strays text NOT NULL,
     built boolean DEFAULT false NOT NULL,
     CONSTRAINT move_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchbackmv_leave_requests.newcomers (
+    id uuid DEFAULT gen_random_uuid() NOT NULL,
+    relation text NOT NULL,
+    columns text NOT NULL,
+    content text NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.newcomers_due (
+    relation text NOT NULL
 );
 
 CREATE TABLE switchbackmv_leave_requests.outbox (
@@ -11126,6 +12264,14 @@ CREATE TABLE switchbackmv_leave_requests.refreshes (
     unsure boolean DEFAULT false NOT NULL,
     missed boolean DEFAULT false NOT NULL,
     failure text
+);
+
+CREATE TABLE switchbackmv_leave_requests.riders (
+    link integer NOT NULL,
+    digest text NOT NULL,
+    run text NOT NULL,
+    taken_at xid8 NOT NULL,
+    parcels text NOT NULL
 );
 
 CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
@@ -11192,6 +12338,9 @@ ALTER TABLE ONLY switchback_leave_requests.repairs
 ALTER TABLE ONLY switchback_leave_requests.state
     ADD CONSTRAINT state_pkey PRIMARY KEY (only_row);
 
+ALTER TABLE ONLY switchback_leave_requests.told_types
+    ADD CONSTRAINT told_types_pkey PRIMARY KEY (login, program, type_name);
+
 ALTER TABLE ONLY switchback_leave_requests.trigger_marks
     ADD CONSTRAINT trigger_marks_pkey PRIMARY KEY (relation);
 
@@ -11222,6 +12371,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.key_order
 ALTER TABLE ONLY switchbackfn_leave_requests.late_keys
     ADD CONSTRAINT late_keys_pkey PRIMARY KEY (place);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.loads_carried
+    ADD CONSTRAINT loads_carried_pkey PRIMARY KEY (link);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
 
@@ -11249,8 +12401,17 @@ ALTER TABLE ONLY switchbackmv_leave_requests.differences
 ALTER TABLE ONLY switchbackmv_leave_requests.displaced
     ADD CONSTRAINT displaced_pkey PRIMARY KEY (link, repair);
 
+ALTER TABLE ONLY switchbackmv_leave_requests.dropped
+    ADD CONSTRAINT dropped_pkey PRIMARY KEY (origin);
+
 ALTER TABLE ONLY switchbackmv_leave_requests.fences
     ADD CONSTRAINT fences_pkey PRIMARY KEY (slice);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.former_pass
+    ADD CONSTRAINT former_pass_pkey PRIMARY KEY (pass);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.heard
+    ADD CONSTRAINT heard_pkey PRIMARY KEY (link);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.horizons
     ADD CONSTRAINT horizons_pkey PRIMARY KEY (slice);
@@ -11273,11 +12434,20 @@ ALTER TABLE ONLY switchbackmv_leave_requests.misfits
 ALTER TABLE ONLY switchbackmv_leave_requests.move
     ADD CONSTRAINT move_pkey PRIMARY KEY (only_row);
 
+ALTER TABLE ONLY switchbackmv_leave_requests.newcomers_due
+    ADD CONSTRAINT newcomers_due_pkey PRIMARY KEY (relation);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.newcomers
+    ADD CONSTRAINT newcomers_pkey PRIMARY KEY (id);
+
 ALTER TABLE ONLY switchbackmv_leave_requests.pass
     ADD CONSTRAINT pass_pkey PRIMARY KEY (pass);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.port_writers
     ADD CONSTRAINT port_writers_pkey PRIMARY KEY (role, serializable);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.raised_blocks
+    ADD CONSTRAINT raised_blocks_pkey PRIMARY KEY (name);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.ranges
     ADD CONSTRAINT ranges_pkey PRIMARY KEY (link, id);
@@ -11288,9 +12458,14 @@ ALTER TABLE ONLY switchbackmv_leave_requests.reaches
 ALTER TABLE ONLY switchbackmv_leave_requests.refreshes
     ADD CONSTRAINT refreshes_pkey PRIMARY KEY (name);
 
+ALTER TABLE ONLY switchbackmv_leave_requests.riders
+    ADD CONSTRAINT riders_pkey PRIMARY KEY (link, digest);
+
 CREATE UNIQUE INDEX cascade_stop_id_columns_idx ON switchbackfn_leave_requests.cascade_stop USING btree (id) INCLUDE (columns);
 
 CREATE INDEX fences_link_bucket_idx ON switchbackmv_leave_requests.fences USING btree (link, bucket);
+
+CREATE INDEX newcomers_relation_hashtext_hashtext1_idx ON switchbackmv_leave_requests.newcomers USING btree (relation, hashtext(columns), hashtext(content));
 
 CREATE INDEX outbox_by_poster ON switchbackmv_leave_requests.outbox USING btree (poster);
 

@@ -311,7 +311,8 @@ DECLARE
   _others oid[];
 BEGIN
   -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
-  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition) || _top,
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition
+                                                                                    OR false AND (relkind IN ('v', 'm') OR relkind IN ('r', 'p') AND relispartition)) || _top,
          sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
          CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM "switchback_employees".boot) END
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
@@ -323,7 +324,7 @@ BEGIN
 -- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
             SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
   UNION ALL SELECT attrelid::text, concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_with_columns) AND attnum > 0
-  UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_top)
+  UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_with_columns)
   UNION ALL SELECT conrelid::text, concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_tables)
   UNION ALL SELECT contypid::text, concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_others)
   UNION ALL SELECT indrelid::text, concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_tables)
@@ -932,18 +933,46 @@ END $$;
 
 CREATE FUNCTION switchbackfn_employees.fire_deferred(_triggers text) RETURNS void
     LANGUAGE plpgsql
-    AS $_$
+    AS $$
 DECLARE
   _ignored text := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
        set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
 BEGIN
-  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _triggers);
+  _ignored := "switchbackfn_employees".fire_now(_triggers);
+  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
   _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.fire_now(_constraints text) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _context text;
+  _names text[];
+  _name text;
+BEGIN
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
+EXCEPTION WHEN OTHERS THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) !~* '[[:<:]](insert|update|delete|merge)[[:>:]]' THEN
+    RAISE;
+  END IF;
+  _names := ARRAY(SELECT name[1] FROM regexp_matches("switchbackfn_employees".deferred_triggers(), '(?:"[^"]*"|[^,"])+', 'g') name);
+  FOR _turn IN 1 .. least(cardinality(_names), 5) LOOP
+    FOREACH _name IN ARRAY _names LOOP
+      BEGIN
+        EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _name);
+      EXCEPTION WHEN OTHERS THEN
+        NULL;
+      END;
+    END LOOP;
+  END LOOP;
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 END $_$;
 
 CREATE FUNCTION switchbackfn_employees.fitting(_keys switchbackfn_employees.key[], _bytes bigint) RETURNS integer
@@ -996,6 +1025,17 @@ BEGIN
   RETURN ARRAY[k.k1::text] || "switchbackix_employees".made_from(CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END);
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.has_deferred_key_that_stays() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _tables oid[] := ARRAY(SELECT id::oid FROM (VALUES (to_regclass('public.employees'), ARRAY['id']::text[]), (to_regclass('public.pay_periods'), ARRAY['employee_id']::text[])) own(id, key));
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_trigger WHERE tgrelid = ANY (_tables || ARRAY(SELECT relid::oid FROM unnest(_tables) id, pg_partition_tree(id)))
+      AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.has_partitioned_root(k switchbackfn_employees.key) RETURNS boolean
@@ -1668,6 +1708,23 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.may_be_ahead(_links integer[]) RETURNS boolean
+    LANGUAGE sql
+    RETURN false;
+
+CREATE FUNCTION switchbackfn_employees.may_fire_in_turns() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                 WHERE tginitdeferred AND NOT tgisinternal AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.may_store(_acting name) RETURNS boolean
     LANGUAGE plpgsql SECURITY DEFINER
     AS $$
@@ -1702,6 +1759,40 @@ BEGIN
   END IF;
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
   NULL; -- It stays as it was, and is reported as a difference.
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.mend_differences(_source text) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lock_timeout TO '100ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  k "switchbackfn_employees".key;
+BEGIN
+  IF "switchbackfn_employees".enter_mirror() THEN
+    PERFORM "switchbackfn_employees".enter();
+    FOR k IN SELECT * FROM (SELECT k1 FROM "switchback_employees".differences ORDER BY random() LIMIT 500) some_of_them ORDER BY k1 LOOP
+      PERFORM "switchbackfn_employees".mend(k, _source) WHERE "switchbackfn_employees".diagnose(k) IS NOT NULL;
+      DELETE FROM "switchback_employees".differences t WHERE t."k1" = k.k1 AND "switchbackfn_employees".diagnose(k) IS NULL;
+    END LOOP;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.merge_patch(_target jsonb, _patch jsonb) RETURNS jsonb
@@ -2805,6 +2896,35 @@ BEGIN
   INSERT INTO "switchbackfn_employees".postponed SELECT * FROM unnest(_keys) ON CONFLICT DO NOTHING;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.printed(_id oid, _holder text) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN coalesce("switchbackfn_employees".printed_unless_locked(_id), (
+    SELECT CASE relkind WHEN 'i' THEN left(k.definition, -1) ELSE regexp_replace(k.definition, '^(WITH [(][^)]*[)] )?AS', '') END
+    FROM pg_class c JOIN "switchbackfn_employees".known k ON k.holder = _holder COLLATE "default"
+      AND CASE relkind WHEN 'i' THEN (k.kind, k.name) = ('view''s index', relname::text COLLATE "default") ELSE k.kind IN ('view', 'materialized view') AND k.definition IS NOT NULL END
+    WHERE c.oid = _id AND age(k.xmin) <= age(coalesce((SELECT xmin FROM pg_rewrite WHERE ev_class = _id AND rulename = '_RETURN'),
+                                                       (SELECT xmin FROM pg_index WHERE indexrelid = _id)))
+    LIMIT 1), "switchbackfn_employees".printed_now(_id));
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.printed_now(_id oid) RETURNS text
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT CASE relkind WHEN 'i' THEN pg_get_indexdef(oid) ELSE pg_get_viewdef(oid) END FROM pg_class WHERE oid = _id
+$$;
+
+CREATE FUNCTION switchbackfn_employees.printed_unless_locked(_id oid) RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET lock_timeout TO '1ms'
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".printed_now(_id);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -3090,8 +3210,13 @@ UNION ALL
 SELECT NULL, NULL, NULL, NULL, NULL, u.id::text WHERE u.class IN ('pg_operator'::regclass, 'pg_cast'::regclass)) y WHERE u.id <> ALL (_views)
              UNION ALL -- As the objects of fact_kinds.sql.
 SELECT 'TABLE', c.relowner, c.relacl, v.definition,
-       CASE c.relkind WHEN 'v' THEN format('CREATE OR REPLACE VIEW %s %s', o.identity, v.definition) END, NULL
-FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', pg_get_viewdef(c.oid)) v(definition)
+       CASE c.relkind WHEN 'v' THEN format('DO %L; CREATE OR REPLACE VIEW %s %s', renaming, o.identity, v.definition) END, NULL
+FROM pg_class c, concat('WITH (' || array_to_string(c.reloptions, ', ') || ') ', 'AS', "switchbackfn_employees".printed(c.oid, o.identity)) v(definition),
+  format($do$ BEGIN
+    EXECUTE (SELECT concat(string_agg(format('ALTER VIEW %%s RENAME %%I TO %%I;', attrelid::regclass, attname, wanted), '' ORDER BY attnum))
+             FROM pg_attribute JOIN unnest(%L::name[]) WITH ORDINALITY wanted ON ordinality = attnum
+             WHERE attrelid = to_regclass(%L) AND attname <> wanted);
+  END $do$, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum), o.identity) renaming
 WHERE (c.tableoid, c.oid) = (u.class, u.id) AND c.oid = ANY (_views)) x(keyword, owner, acl, definition, make, version)
     WHERE coalesce(o.schema, o.identity) !~ '^"?switchback[a-z]*_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (u.class, u.id, 'e'))),
@@ -3152,6 +3277,25 @@ FROM used u JOIN pg_constraint k ON u.class = 'pg_type'::regclass AND k.contypid
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (SELECT holder, root, 'default of', attname::text, expression, altering || 'SET DEFAULT ' || expression || ';', altering || 'DROP DEFAULT;'
 FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_get_expr(adbin, adrelid) expression WHERE attgenerated = ''
 UNION ALL
+-- What a partition does not have from its table. That goes, too, when the table is given the same.
+SELECT t.holder, t.root, own.kind, a.attname, own.change, own_altering || own.change || ';', format('DO %L;', own.undoing)
+FROM t JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND a.attgenerated = ''
+  JOIN own_column r ON (r.holder, r.attname) = (t.root, a.attname) AND (a.atthasdef OR r.atthasdef OR a.attnotnull > r.attnotnull),
+  LATERAL (SELECT format('ALTER TABLE IF EXISTS ONLY %s ALTER %I ', t.holder, a.attname)) s(own_altering),
+  LATERAL (SELECT (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)),
+                  (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (r.attrelid, r.attnum)) OFFSET 0) d(own, common),
+  LATERAL (
+    SELECT 'partition''s default of', coalesce('SET DEFAULT ' || d.own, 'DROP DEFAULT'), format($do$ BEGIN
+        EXECUTE %L || coalesce((SELECT 'SET DEFAULT ' || pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute
+                                ON (attrelid, attnum) = (adrelid, adnum) WHERE (attrelid, attname) = (%L::regclass, %L)), 'DROP DEFAULT');
+      END $do$, own_altering, t.root, a.attname)
+    WHERE d.own IS DISTINCT FROM common
+    UNION ALL
+    SELECT 'partition''s NOT NULL on', 'SET NOT NULL',
+           format('BEGIN %sDROP NOT NULL; EXCEPTION WHEN invalid_table_definition THEN NULL; END', own_altering)
+    WHERE a.attnotnull > r.attnotnull) own(kind, change, undoing)
+WHERE t.oid <> ALL (_top)
+UNION ALL
 SELECT holder, root, 'expression of', attname, pg_get_expr(adbin, adrelid), NULL, NULL
 FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attgenerated <> ''
 UNION ALL
@@ -3207,6 +3351,9 @@ FROM used u JOIN pg_type y ON (y.tableoid, y.oid) = (u.class, u.id) AND y.typtyp
      LATERAL (VALUES ('default', 'DEFAULT ' || pg_get_expr(y.typdefaultbin, 0)), ('NOT NULL', CASE WHEN y.typnotnull THEN 'NOT NULL' END)) s(kind, value)
 WHERE s.value IS NOT NULL
 UNION ALL
+SELECT u.holder, NULL, 'aggregate''s steps', '', ROW(aggtransfn::regprocedure, aggfinalfn::regprocedure, aggcombinefn::regprocedure, agginitval)::text, NULL, NULL
+FROM used u JOIN pg_aggregate ON u.class = 'pg_proc'::regclass AND aggfnoid = u.id
+UNION ALL
 SELECT u.holder, NULL, 'cache', '', seqcache::text, format('ALTER SEQUENCE %s CACHE %s;', u.holder, seqcache), NULL
 FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.id) s(holder, root, kind, name, definition, make, unmake)
     UNION ALL
@@ -3214,6 +3361,21 @@ FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.
            CASE WHEN id = ANY (_standing) AND kind IN ('view', 'function', 'procedure')
                 THEN format('DROP %s IF EXISTS %s;', kind, holder) END, NULL, NULL, NULL, NULL
     FROM used WHERE definition IS NOT NULL OR id = ANY (_standing)
+    UNION ALL SELECT *, NULL, NULL, NULL, NULL FROM (-- What is attached to some views: the holder, kind, name and definition of each, and the statements that make and drop it.
+SELECT holder, 'view''s ' || kind AS kind, name, definition, dropping || definition AS make, dropping AS unmake
+FROM unnest(_views) v(id), LATERAL (SELECT identity FROM pg_identify_object('pg_class'::regclass, id, 0)) o(holder), LATERAL (
+  SELECT 'trigger', tgname::text, pg_get_triggerdef(oid) || ';', format('DROP TRIGGER IF EXISTS %I ON %s;', tgname, holder)
+  FROM pg_trigger WHERE tgrelid = id AND tgname NOT LIKE '%switchback\_%'
+  UNION ALL
+  SELECT 'rule', rulename, pg_get_ruledef(oid), format('DROP RULE IF EXISTS %I ON %s;', rulename, holder)
+  FROM pg_rewrite WHERE ev_class = id AND rulename <> '_RETURN'
+  UNION ALL
+  SELECT 'default of', attname, altering || 'SET DEFAULT ' || pg_get_expr(adbin, id) || ';', altering || 'DROP DEFAULT;'
+  FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), format('ALTER VIEW IF EXISTS %s ALTER %I ', holder, attname) altering
+  WHERE adrelid = id
+  UNION ALL
+  SELECT 'index', relname, "switchbackfn_employees".printed(oid, holder) || ';', format('DROP INDEX IF EXISTS %s;', oid::regclass)
+  FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = id AND indisvalid) part(kind, name, definition, dropping)) s
     UNION ALL
     SELECT 'in the database', 'large object', '', 'is there', NULL, NULL, NULL, NULL, NULL, NULL WHERE false
     UNION ALL
@@ -3689,12 +3851,13 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION switchbackfn_employees.require_shareable() RETURNS void
+CREATE FUNCTION switchbackfn_employees.require_shareable(_lands boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
   IF (CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".runs_users_code_when_planned() ELSE "switchbackfn_employees".runs_users_code() END) THEN
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".runs_users_code_when_planned() ELSE "switchbackfn_employees".runs_users_code() END)
+     OR _lands AND "switchbackfn_employees".has_deferred_key_that_stays() THEN
     RAISE lock_not_available USING MESSAGE = 'the tables'' triggers or functions could tell that clients share a transaction, so each gets its own';
   END IF;
 END $$;
@@ -6524,6 +6687,25 @@ BEGIN
   RETURN "switchbackfn_employees".begin_sql(placement);
 END $$;
 
+CREATE FUNCTION switchbacksql_employees.copies_read(datasets text[]) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _dataset text;
+  _function regproc;
+  _links jsonb;
+  _read jsonb := '{}';
+BEGIN
+  FOREACH _dataset IN ARRAY datasets LOOP
+    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+    CONTINUE WHEN _function IS NULL;
+    EXECUTE format('SELECT %s()', _function) INTO _links;
+    _read := _read || jsonb_build_object(_dataset, _links);
+  END LOOP;
+  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+END $$;
+
 CREATE FUNCTION switchbacksql_employees.doubt(transaction_id bigint) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -6548,16 +6730,43 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate',
+    'gate', _gate || '.gate', 'tells_copies', true,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
-  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}')
-  INTO type_names
+  SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}'),
+         -- The binary form of these holds other types' numbers.
+         admission::jsonb || jsonb_build_object('containers', coalesce(
+           jsonb_object_agg(t.oid, CASE t.typsend WHEN 'array_send'::regproc THEN 'ARRAY' ELSE 'COMPOSITE' END)
+             FILTER (WHERE t.typsend IN ('array_send'::regproc, 'record_send'::regproc)), '{}'))
+  INTO type_names, admission
   FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
   WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
+END $_$;
+
+CREATE FUNCTION switchbacksql_employees.told_types(known text) RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET lock_timeout TO '50ms'
+    AS $_$
+BEGIN
+  BEGIN
+    INSERT INTO "switchback_employees".told_types
+    SELECT session_user, k.* FROM json_to_recordset(known::json) k(program text, type_name text, number bigint)
+    WHERE k.program ~ '^[0-9a-f]{1,16}$' AND k.type_name ~ '^([0-9a-f]{2}){1,255}$' AND k.number BETWEEN 16384 AND 4294967295
+      AND NOT EXISTS (SELECT FROM "switchback_employees".told_types t
+                      WHERE (t.login, t.program, t.type_name) = (session_user::text COLLATE "default", k.program, k.type_name))
+    LIMIT greatest(0, 1000 - (SELECT count(*) FROM "switchback_employees".told_types WHERE login = session_user))
+    ON CONFLICT DO NOTHING;
+    -- This call is a transaction of its own, and must not wait for a standby.
+    PERFORM set_config('synchronous_commit', 'local', true);
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+  RETURN (SELECT coalesce(json_agg(t), '[]')
+          FROM (SELECT program, type_name, number FROM "switchback_employees".told_types WHERE login = session_user) t);
 END $_$;
 
 CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boolean
@@ -6569,7 +6778,7 @@ CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boole
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".has_unsettled(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".has_unsettled(links) OR "switchbackfn_employees".may_be_ahead(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
@@ -6730,6 +6939,13 @@ CREATE TABLE switchback_employees.state (
     fields jsonb DEFAULT '[]'::jsonb NOT NULL,
     expansion jsonb,
     CONSTRAINT state_only_row_check CHECK (only_row)
+);
+
+CREATE TABLE switchback_employees.told_types (
+    login text NOT NULL,
+    program text NOT NULL,
+    type_name text NOT NULL,
+    number bigint NOT NULL
 );
 
 CREATE TABLE switchback_employees.trigger_marks (
@@ -7285,7 +7501,7 @@ CREATE VIEW switchbackfn_employees.triggers AS
    FROM switchback_employees.state s,
     LATERAL unnest(s.tables) t(name),
     pg_trigger g
-  WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~~ '%switchback\_%'::text));
+  WHERE ((g.tgrelid = (to_regclass(t.name))::oid) AND (g.tgname ~ 'switchback_(?!newcomer_)'::text));
 
 CREATE VIEW switchbackfn_employees."wait for contract of split-pay-history, or see amend (new)" WITH (security_invoker='true') AS
  SELECT r.id,
@@ -7362,6 +7578,9 @@ ALTER TABLE ONLY switchback_employees.repairs
 
 ALTER TABLE ONLY switchback_employees.state
     ADD CONSTRAINT state_pkey PRIMARY KEY (only_row);
+
+ALTER TABLE ONLY switchback_employees.told_types
+    ADD CONSTRAINT told_types_pkey PRIMARY KEY (login, program, type_name);
 
 ALTER TABLE ONLY switchback_employees.trigger_marks
     ADD CONSTRAINT trigger_marks_pkey PRIMARY KEY (relation);
