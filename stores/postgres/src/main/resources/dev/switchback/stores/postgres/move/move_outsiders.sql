@@ -23,7 +23,7 @@ BEGIN
     GROUP BY 1 ORDER BY 1
   LOOP
     _mirrored := EXISTS (SELECT FROM ${move}.fences WHERE NOT alone);
-    IF _mirrored AND ${movesWhole} AND _table.id IN (SELECT id FROM (${ofExtensions}) e) THEN
+    IF _mirrored AND ${movesWhole} AND _table.id IN (SELECT coalesce(pg_partition_root(id), id) FROM (${ofExtensions}) e) THEN
       RAISE feature_not_supported USING
         MESSAGE = format('switchback: %s belongs to an extension, so until contract this write would have one copy', _table.id::regclass),
         HINT = format('Make it directly in both stores. If each may have its own rows, declare so in both: '
