@@ -302,7 +302,7 @@ class WholeTransactionTest {
         next.alter("""
                 CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS
                   'BEGIN IF session_user <> ''application'' THEN RAISE check_violation; END IF; RETURN NEW; END';
-                CREATE TRIGGER refuse BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION refuse()""");
+                CREATE TRIGGER refuse BEFORE INSERT OR UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION refuse()""");
         try (HeldSession session =
                 rig.begin("UPDATE accounts SET balance = 7 WHERE id = 1").seal()) {
             session.land();
