@@ -15,6 +15,7 @@ Only an index that has been deleted is not waited for.
 A later tester released an index just after a rewrite of its table, and every document stayed as it was (`ops-release-leaves-index-behind`). The release had ended the watch that owed the comparison.
 A shard now makes that comparison itself before it gives up its feed (`SearchLifecycleIT.andWhatHasChangedWithNoWrite`).
 That at first stalled the release of an index whose column had been dropped (`ctl-index-release-never-ends`). One whose documents cannot be made is released as it is.
+Its test passed once and then failed: once a shard has its new functions, the look at its state fails too. The test now waits for those.
 
 Refusing the release of a suspended layout was weighed. It would have missed the seconds before the suspension.
 

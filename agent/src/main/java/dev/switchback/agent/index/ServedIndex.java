@@ -214,19 +214,24 @@ final class ServedIndex {
 
     /** The layout's watch has ended with the release, perhaps before it had done so. */
     private void followChangesWithNoWrite(int shard, IndexLayout layout) throws InterruptedException {
-        Source.State state = feed(shard).source(layout.id()).look(layout.plan()).orElse(null);
-        if (state == null || state.change() == Source.Change.NONE) {
-            return;
-        }
-        if (Source.NOT_READY.equals(state.obstacle())) {
-            throw StoreException.notReady(state.why() + ", and " + state.obstacle());
-        }
         IndexCatchUp catchUp = new IndexCatchUp(this, layout, List.of(shard));
-        // An index whose query can no longer run has no other way out than a release.
-        if (catchUp.canMakeDocuments(shard)) {
+        try {
+            Source.State state =
+                    feed(shard).source(layout.id()).look(layout.plan()).orElse(null);
+            if (state == null || state.change() == Source.Change.NONE) {
+                return;
+            }
+            if (Source.NOT_READY.equals(state.obstacle())) {
+                throw StoreException.notReady(state.why() + ", and " + state.obstacle());
+            }
             SearchStore.Mark mark = store.mark(layout);
             catchUp.everything();
             state.keeper().keep(mark);
+        } catch (StoreException e) {
+            // An index whose query can no longer run has no other way out than a release.
+            if (e.kind() == StoreException.Kind.NOT_READY || catchUp.canMakeDocuments(shard)) {
+                throw e;
+            }
         }
     }
 

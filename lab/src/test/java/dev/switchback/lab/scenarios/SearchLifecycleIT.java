@@ -253,6 +253,9 @@ class SearchLifecycleIT extends SearchScenario {
     void anIndexWhoseDocumentsCanNoLongerBeMadeIsReleasedAsItIs() {
         buildIndex();
         cluster.shards().execute("ALTER TABLE employees DROP name");
+        String stillShown = "SELECT count(*) FROM pg_attribute"
+                + " WHERE attrelid = to_regclass('switchbackfn_employees.record') AND attname = 'name'";
+        await("the shards have their new functions", () -> cluster.shards().sum(stillShown) == 0);
 
         operator.run("release", "--index", INDEX);
 
