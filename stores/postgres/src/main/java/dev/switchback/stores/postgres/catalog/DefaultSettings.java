@@ -20,6 +20,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import javax.net.SocketFactory;
@@ -73,6 +74,8 @@ public final class DefaultSettings {
         Properties properties = new Properties();
         properties.putAll(login.getDataSourceProperties());
         Optional.ofNullable(login.getUsername()).ifPresent(user -> properties.put("user", user));
+        // The pools give up early, so as to find a standby. This login has one try, and the server has just answered.
+        properties.putAll(Map.of("loginTimeout", "30", "sslResponseTimeout", "30000"));
         properties.put("socketFactory", Omitting.class.getName());
         properties.put("socketFactoryArg", setting);
         try (Connection connection =
