@@ -1764,11 +1764,15 @@ EXCEPTION WHEN lock_not_available OR object_in_use THEN
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
-    LANGUAGE sql STABLE
-    RETURN 'SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END AS _record
+    LANGUAGE plpgsql STABLE
+    AS $_$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN $switchback_query$SELECT CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END AS _record
 FROM (SELECT (SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
-SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY[''public.leave_requests'']::text[])
-) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
+SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
+) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r$switchback_query$;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS void
     LANGUAGE plpgsql

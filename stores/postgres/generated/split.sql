@@ -773,11 +773,15 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.each_shown() RETURNS text
-    LANGUAGE sql STABLE
-    RETURN 'SELECT CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END AS _record
+    LANGUAGE plpgsql STABLE
+    AS $_$
+BEGIN
+  PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  RETURN $switchback_query$SELECT CASE WHEN r."id" IS NOT NULL THEN ROW(r."id", r."name", r."pay_history")::"switchbackfn_employees".shown END AS _record
 FROM (SELECT (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY[''public.employees'']::text[])
-) q WHERE q."id" = k.k1) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r'::text;
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+) q WHERE q."id" = k.k1) AS _loaded WHERE true OFFSET 0) _l, LATERAL (SELECT (_l._loaded).*) r$switchback_query$;
+END $_$;
 
 CREATE FUNCTION switchbackfn_employees.end_statement(_table oid, _event text) RETURNS boolean
     LANGUAGE plpgsql

@@ -88,7 +88,7 @@ class ThrottleTest {
 
         assertThat(runs).allSatisfy(run -> {
             assertThat(run.worstWindow()).isLessThan(20);
-            assertThat(run.worstWholeWindow()).isPositive().isLessThan(20);
+            assertThat(run.worstWindowOfAnyLength()).isPositive().isLessThan(20);
             assertThat(run.reasons()).contains("too many writes have lately taken over 20 ms");
         });
         expectSeconds(runs, 45);
@@ -178,6 +178,23 @@ class ThrottleTest {
 
         expectHeld(runs);
         expectSeconds(runs, 10);
+    }
+
+    /** One stream needs 0.15 ms for a record. */
+    @Test
+    void anOverloadLeavesSixtyFourShardsOneStreamInAll() {
+        List<Result> runs = run(1, given -> {
+            given.shards = 64;
+            given.agents = 1;
+            given.records = 400;
+            given.writesPerSecond = 100;
+            given.backlogMillis = 500;
+        });
+
+        assertThat(runs)
+                .allSatisfy(run -> assertThat(64 * 400 * 0.15 / 1000 / run.seconds())
+                        .as("streams")
+                        .isBetween(0.1, 1.1));
     }
 
     @Test

@@ -37,7 +37,7 @@ final class Trial {
             double seconds,
             double p99,
             double worstWindow,
-            double worstWholeWindow,
+            double worstWindowOfAnyLength,
             double worstLaterWindow,
             double worstShard,
             double longest,
@@ -117,12 +117,7 @@ final class Trial {
                 now() / 1000,
                 p99(writes),
                 worstP99By(writes, write -> Math.min(lastWindow, write.window())),
-                IntStream.range(0, (int) (now() / WINDOW_MILLIS))
-                        .mapToDouble(window -> p99(writes.stream()
-                                .filter(write -> write.window() == window)
-                                .toList()))
-                        .max()
-                        .orElse(0),
+                worstP99By(writes, Write::window),
                 worstP99By(
                         writes.stream().filter(write -> write.window() > 0).toList(),
                         write -> Math.min(lastWindow, write.window())),

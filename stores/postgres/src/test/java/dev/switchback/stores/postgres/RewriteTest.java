@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,8 @@ class RewriteTest {
             CREATE TABLE fresh (LIKE entries INCLUDING ALL); INSERT INTO fresh TABLE entries_2025; DROP TABLE entries_2025;
             ALTER TABLE fresh RENAME TO entries_2025; ALTER TABLE entries ATTACH PARTITION entries_2025 FOR VALUES IN (2025)""";
     private static final List<List<String>> KEYS = List.of(List.of("1"), List.of("2"), List.of("3"));
+    private static final List<List<String>> MANY_KEYS =
+            IntStream.range(0, 100).mapToObj(id -> List.of(String.valueOf(id))).toList();
     private static final Ranges.Range ALL = new Ranges.Range(1, null, null, 0, 1, Epoch.NONE);
 
     @ParameterizedTest
@@ -50,6 +53,8 @@ class RewriteTest {
                         "write", () -> rig.patch("2", "{}").record(),
                         "take", () -> feed.take(Indexed.LAYOUT, 1),
                         "documents", () -> feed.documents(Indexed.LAYOUT, KEYS).entries(),
+                        "a stream of documents",
+                                () -> feed.documents(Indexed.LAYOUT, MANY_KEYS).entries(),
                         "copy", () -> feed.documents(Indexed.LAYOUT, ALL, 10).entries(),
                         "absent", () -> feed.absent(KEYS),
                         "versions", () -> feed.verification(Indexed.LAYOUT).versions(ALL, 10, false),

@@ -67,7 +67,7 @@ public final class LayoutCode implements RecordCode {
         parts.add(load("old", loading(old)));
         parts.add(template.with("loadOne", loadOne(pins.records(old))).render("codegen/record/fitting#functions"));
         SqlTemplate showing = loading(old).with("shown", form.shown(false));
-        parts.add(showing.with("eachShown", Sql.literal(showing.render("codegen/blueprint/record_form#each_shown")))
+        parts.add(showing.with("eachShown", showing.render("codegen/blueprint/record_form#each_shown"))
                 .render("codegen/blueprint/record_form#load_shown"));
         parts.add(new ClockWordsInRecords(blueprint, this).functions());
         parts.add(new Effects(blueprint).functions());

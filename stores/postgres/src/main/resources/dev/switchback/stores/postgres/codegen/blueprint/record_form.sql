@@ -22,8 +22,12 @@ BEGIN
   RETURN ARRAY(SELECT CASE WHEN r.${firstKeyField} IS NOT NULL THEN ROW(${shown})::${code}.shown END FROM unnest(${code}.load_old(_keys)) r);
 END $switchback$;
 
--- The same as a query's text, for a caller that takes one record at a time.
-CREATE FUNCTION ${code}.each_shown() RETURNS text LANGUAGE sql STABLE RETURN ${eachShown};
+-- The same as a query's text, for a caller that takes one record at a time. It is written out as code, so that it gets the
+-- guard of rewrites.sql on that caller's behalf.
+CREATE FUNCTION ${code}.each_shown() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN $switchback_query$${eachShown}$switchback_query$;
+END $switchback$;
 
 -- name: each_shown
 SELECT CASE WHEN r.${firstKeyField} IS NOT NULL THEN ROW(${shown})::${code}.shown END AS _record
