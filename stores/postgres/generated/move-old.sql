@@ -286,6 +286,15 @@ BEGIN
     SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) k WHERE (0 * 1 + 0 / 1)::integer = _link), NULL);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.added_held_back(_keys switchbackfn_leave_requests.key[], OUT _parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  _parcel.unfit := (
+    SELECT '+' || ARRAY[NULL, array_agg(ROW(ROW(k1, k2), added)::"switchbackfn_leave_requests".addition)::text]::text FROM "switchbackfn_leave_requests".held_back
+    WHERE added IS NOT NULL AND (_keys IS NULL OR (k1, k2) IN (SELECT * FROM unnest(_keys))) HAVING count(*) > 0);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.added_rows(_keys switchbackfn_leave_requests.key[]) RETURNS SETOF switchbackfn_leave_requests.addition
     LANGUAGE plpgsql STABLE
     AS $_$
@@ -1852,6 +1861,7 @@ BEGIN
     IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
       PERFORM "switchbackfn_leave_requests".refill_newcomers();
     END IF;
+    PERFORM "switchbackfn_leave_requests".put_due_added();
   END IF;
 END $$;
 
@@ -2557,6 +2567,13 @@ BEGIN
     SELECT FROM used JOIN pg_type t ON t.oid = id WHERE typtype = 'd');
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.hold_back_added(_parcel switchbackfn_leave_requests.parcel) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackfn_leave_requests".held_back t SET added = a.rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a, LATERAL (SELECT (a.key).*) k WHERE t."k1" = k.k1 AND t."k2" = k.k2;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.hold_written(_keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2922,6 +2939,7 @@ DECLARE
   _row jsonb;
   _kept jsonb;
   _dropped text[];
+  _filled text[];
 BEGIN
   IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
     DELETE FROM "switchbackmv_leave_requests".added WHERE ctid = ANY (ARRAY(
@@ -2935,11 +2953,18 @@ BEGIN
     SELECT key, epoch, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
     _kept := '[]';
+    _filled := '{}';
+    IF _sent.rows @> '[{"returned": true}]' THEN
+      _filled := ARRAY(
+        SELECT r ->> 'relation' FROM "switchbackfn_leave_requests".without_dropped(_sent.rows, _dropped) r
+        WHERE r -> 'returned' IS NOT NULL AND r ->> 'relation' = ANY (ARRAY[]::text[])
+        GROUP BY 1 HAVING "switchbackfn_leave_requests".put_added_among_equals(_sent.key, r ->> 'relation', array_agg(r)));
+    END IF;
     FOR _row IN SELECT "switchbackfn_leave_requests".without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
         _kept := _kept || _row;
-      ELSIF NOT "switchbackfn_leave_requests".put_added(_row, true) THEN
-        _kept := _kept || (_row - 'returned');
+      ELSIF _row ->> 'relation' <> ALL (_filled) AND NOT "switchbackfn_leave_requests".put_added(_row, true) THEN
+        _kept := _kept || (_row - 'returned' || '{"due": true}');
         INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
       END IF;
     END LOOP;
@@ -5197,6 +5222,35 @@ BEGIN
   WHERE (parse_ident(assignment, false))[1] = name AND get_bit(_columns[nth], n::integer - 1) = 1;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.park_added(_rows jsonb[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _outer text;
+  _ignored text;
+BEGIN
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+  PERFORM "switchbackfn_leave_requests".park_value(c.relation, (
+    SELECT format('(SELECT %s) r WHERE %s', string_agg(format('%s AS %I', given, key), ', ') FILTER (WHERE part = 'values'),
+                  string_agg(format('t.%I = %s', key, given), ' AND ') FILTER (WHERE part = 'identity'))
+    FROM unnest('{identity, values}'::text[]) part CROSS JOIN jsonb_each_text(r -> part)
+    JOIN pg_attribute ON attrelid = to_regclass(c.relation) AND attname = key, format('%L::%s', value, format_type(atttypid, atttypmod)) given),
+    p.name, false, '{}'::text[])
+  FROM "switchbackfn_leave_requests".added_columns c, "switchbackfn_leave_requests".parkable_columns(c.relation) p, unnest(_rows) r
+  WHERE p.name = c.name AND NOT p.is_referred_to AND "switchbackfn_leave_requests".table_of(r) = to_regclass(c.relation) AND r -> 'values' -> c.name IS NOT NULL
+    AND NOT EXISTS (SELECT jsonb_object_keys(r -> 'values') EXCEPT SELECT name FROM "switchbackfn_leave_requests".added_columns WHERE relation = c.relation);
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.park_value(_table text, _wanted text, _column name, _is_referred_to boolean, _row anyarray) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -5694,6 +5748,104 @@ EXCEPTION
   WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
     RETURN false;
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.put_added_among_equals(_key switchbackfn_leave_requests.key, _relation text, _rows jsonb[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _statement text;
+  _updated bigint := 0;
+  _outer text;
+  _ignored text;
+BEGIN
+  SELECT format(
+    'UPDATE %1$s t SET %2$s
+     FROM (SELECT t.tableoid, t.ctid, %3$s, row_number() OVER (PARTITION BY %3$s) FROM unnest($1) k, %1$s t WHERE %4$s) held(part, place, identity, n)
+     JOIN (SELECT r, r -> ''identity'', row_number() OVER (PARTITION BY r -> ''identity'') FROM unnest($2) r) sent(r, identity, n) USING (identity, n)
+     WHERE (t.tableoid, t.ctid) = (held.part, held.place)', relation,
+    string_agg(format('%1$I = (sent.r -> ''values'' ->> %1$L)::%2$s', name, format_type(atttypid, atttypmod)), ', '),
+    "switchbackfn_leave_requests".as_texts(identity), matches)
+  INTO _statement
+  FROM "switchbackfn_leave_requests".added_columns JOIN pg_attribute ON attrelid = to_regclass(relation) AND attname = name
+  WHERE relation = _relation AND _rows[1] -> 'values' -> name IS NOT NULL GROUP BY relation, identity, matches
+  HAVING count(*) = (SELECT count(*) FROM jsonb_object_keys(_rows[1] -> 'values'));
+  IF _statement IS NOT NULL THEN
+    _outer := concat(current_setting('switchback.under_way_1038803020', true), '|', current_setting('switchback.storing', true));
+    -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), NULL, concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_leave_requests".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_leave_requests".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END));
+    EXECUTE _statement USING ARRAY[_key], _rows;
+    GET DIAGNOSTICS _updated = ROW_COUNT;
+    _ignored := concat(concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END), NULL,
+                       set_config('switchback.storing', split_part(_outer, '|', -1), true));
+  END IF;
+  RETURN _updated = cardinality(_rows);
+-- A published table with no key takes no UPDATE.
+EXCEPTION WHEN generated_always OR object_not_in_prerequisite_state OR cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  RETURN false;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.put_due_added() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _was_landing text := current_setting('switchback.landing_1038803020', true);
+  _due jsonb[];
+BEGIN
+  IF NOT "switchbackfn_leave_requests".has_added_columns_now() THEN
+    RETURN;
+  END IF;
+  _due := ARRAY(
+    SELECT r - 'due' FROM "switchbackmv_leave_requests".added k, jsonb_array_elements(k.rows) r
+    WHERE k.rows @> '[{"due": true}]' AND r -> 'due' IS NOT NULL
+      AND EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (k.epoch, k.counter)));
+  IF _due = '{}' THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  BEGIN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    PERFORM "switchbackfn_leave_requests".park_added(_due);
+    IF NOT (SELECT bool_and("switchbackfn_leave_requests".put_added(r, true)) FROM unnest(_due) r) THEN
+      RAISE check_violation;
+    END IF;
+  EXCEPTION WHEN check_violation THEN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    _due := ARRAY(SELECT r FROM unnest(_due) r WHERE "switchbackfn_leave_requests".put_added(r, true));
+  END;
+  PERFORM set_config('switchback.landing_1038803020', concat(_was_landing), true);
+  DELETE FROM "switchback_leave_requests".repairs WHERE rows -> 'added' IN (SELECT unnest(_due));
+  UPDATE "switchbackmv_leave_requests".added t SET rows = staying FROM (
+    SELECT a.ctid, coalesce(jsonb_agg(r) FILTER (WHERE done IS NULL), '[]')
+    FROM "switchbackmv_leave_requests".added a CROSS JOIN jsonb_array_elements(a.rows) r LEFT JOIN unnest(_due) done ON done = r - 'due'
+    WHERE a.rows @> '[{"due": true}]' GROUP BY 1) s(place, staying)
+  WHERE t.ctid = place;
+  DELETE FROM "switchbackmv_leave_requests".added WHERE rows = '[]';
+END $$;
 
 CREATE TABLE switchbackmv_leave_requests.raised_blocks (
     name text NOT NULL,
@@ -8234,7 +8386,16 @@ CREATE FUNCTION switchbackfn_leave_requests.store_in_parts() RETURNS void
     AS $$
 DECLARE
   _keys "switchbackfn_leave_requests".key[];
+  _adding_keys text;
+  _ending_loan text;
 BEGIN
+  SET CONSTRAINTS ALL IMMEDIATE;
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
+    _adding_keys := "switchbackfn_leave_requests".lift_newcomer_keys();
+  END IF;
+  PERFORM "switchbackfn_leave_requests".park_added(ARRAY(SELECT "switchbackfn_leave_requests".without_dropped(added, ARRAY(TABLE "switchbackfn_leave_requests".dropped_origins)) FROM "switchbackfn_leave_requests".held_back));
+  PERFORM "switchbackfn_leave_requests".put_due_added();
+  _ending_loan := "switchbackfn_leave_requests".lend_values("switchbackfn_leave_requests".added_held_back(NULL));
   SET CONSTRAINTS ALL DEFERRED;
   PERFORM set_config('switchback.parking_1038803020', 'on', true);
   FOR _keys IN
@@ -8247,6 +8408,11 @@ BEGIN
   END LOOP;
   PERFORM set_config('switchback.parking_1038803020', '', true), set_config('switchback.keys_being_put_1038803020', '{}', true);
   SET CONSTRAINTS ALL IMMEDIATE;
+  EXECUTE _ending_loan;
+  IF _adding_keys IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".refill_newcomers();
+    EXECUTE _adding_keys;
+  END IF;
   DELETE FROM "switchbackfn_leave_requests".held_back;
 END $$;
 
@@ -8401,6 +8567,9 @@ BEGIN
     END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN "switchbackfn_leave_requests".lend_values(_parcel) END;
     _doubt := "switchbackfn_leave_requests".store_items(_link, _items);
+    IF _doubt IS NOT NULL THEN
+      PERFORM "switchbackfn_leave_requests".hold_back_added(_parcel);
+    END IF;
     IF _undoing <> '' THEN
       EXECUTE _undoing;
     END IF;
@@ -8818,6 +8987,7 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".store_mending(_keys, _records, 'never');
   PERFORM "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys)), "switchbackfn_leave_requests".set_versions(_items);
   PERFORM "switchbackfn_leave_requests".note_changed(unit::integer, array_agg(key)) FROM unnest(_items) GROUP BY unit;
+  PERFORM "switchbackfn_leave_requests".keep_added("switchbackfn_leave_requests".added_held_back(_keys), _items);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.store_sealed(_link integer, _parcel switchbackfn_leave_requests.parcel, _written_steps text) RETURNS switchbackfn_leave_requests.refusal
@@ -8954,7 +9124,8 @@ BEGIN
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
   IF _kept = 0 OR NOT "switchbackfn_leave_requests".lock_reconciling_links() OR (
-    SELECT count(*) > 20000 OR sum(octet_length(record)) > 16777216 FROM (TABLE "switchbackfn_leave_requests".held_back LIMIT 20000 + 1) few)
+    SELECT count(*) > 20000 OR sum(octet_length(record)) > 16777216 OR count(added) > 0
+    FROM (TABLE "switchbackfn_leave_requests".held_back LIMIT 20000 + 1) few)
   THEN
     RETURN false;
   END IF;
@@ -9993,7 +10164,7 @@ BEGIN
       SELECT ROW(key, jsonb_agg(rows))::"switchbackfn_leave_requests".addition FROM (
         SELECT * FROM "switchbackfn_leave_requests".added_rows(_keys)
         UNION ALL
-        SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, jsonb_array_elements(a.rows) || '{"returned": true}'
+        SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key, jsonb_array_elements(a.rows) - 'due' || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) a
         WHERE ARRAY[a.epoch, a.counter]
               = coalesce((SELECT ARRAY[t.epoch, t.counter] FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2), '{0, 0}')
@@ -11818,7 +11989,8 @@ CREATE TABLE switchbackfn_leave_requests.held_back (
     epoch bigint NOT NULL,
     counter bigint NOT NULL,
     record text,
-    clash boolean NOT NULL
+    clash boolean NOT NULL,
+    added jsonb
 );
 
 CREATE VIEW switchbackfn_leave_requests.hidden_dependencies AS

@@ -60,6 +60,81 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void noKeysActionRunsAsTheyAreFilledAgain() throws SQLException {
+        commit("""
+                CREATE TABLE team (id int PRIMARY KEY, code text NOT NULL UNIQUE);
+                CREATE TABLE player (team text REFERENCES team (code) ON DELETE CASCADE);
+                COMMENT ON CONSTRAINT player_team_fkey ON player IS 'kept';
+                INSERT INTO team VALUES (1, 'ops'), (2, 'a'), (3, 'b')""");
+        assertOutlastsTheDisk("""
+                DELETE FROM team WHERE id = 1; INSERT INTO team VALUES (4, 'ops'); INSERT INTO player VALUES ('ops')""", "team", "player");
+        assertOutlastsTheDisk(
+                "UPDATE team SET code = id WHERE id < 4; UPDATE team SET code = chr(100 - id) WHERE id < 4",
+                "team",
+                "player");
+        assertThat(
+                        rig.old.texts(
+                                "SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'player_team_fkey' AND convalidated"))
+                .containsExactly("kept");
+    }
+
+    @Test
+    void rowsMayReferBetweenThemAndMembers() throws SQLException {
+        commit("""
+                CREATE TABLE plan (id int PRIMARY KEY, author int REFERENCES account ON DELETE CASCADE); INSERT INTO plan VALUES (1, 1);
+                ALTER TABLE account ADD plan int REFERENCES plan; UPDATE account SET plan = 1""");
+        assertOutlastsTheDisk(
+                "INSERT INTO plan VALUES (2, 1); UPDATE account SET plan = 2; DELETE FROM plan WHERE id = 1",
+                "account",
+                "plan");
+        commit("ALTER TABLE account ALTER plan SET NOT NULL");
+        assertOutlastsTheDisk(
+                "INSERT INTO plan VALUES (3); INSERT INTO account VALUES (2, 0, 3); DELETE FROM account WHERE id = 1",
+                "account",
+                "plan");
+        assertThat(rig.amend().faults()).isEmpty();
+    }
+
+    @Test
+    void addedValuesMayBeTradedAndBelongToEqualRows() throws SQLException {
+        commit("CREATE TABLE event (what text); INSERT INTO account VALUES (2, 0)");
+        rig.amend();
+        commit(
+                "ALTER TABLE event ADD amount int; ALTER TABLE account ADD place int UNIQUE; UPDATE account SET place = id");
+        assertOutlastsTheDisk("UPDATE account SET place = NULL; UPDATE account SET place = 3 - id", "account");
+        assertOutlastsTheDisk(
+                "UPDATE account SET place = NULL; UPDATE account SET place = id, paid = id - 1", "account");
+        assertOutlastsTheDisk("INSERT INTO event VALUES ('paid', 1), ('paid', 2), (NULL, 3)", "event");
+        assertThat(rig.old.texts(
+                        "SELECT rows FROM " + Names.of(Fixtures.DATASET).state() + ".repairs"))
+                .isEmpty();
+        assertThat(rig.amend().faults()).isEmpty();
+    }
+
+    @Test
+    void aNewSequenceGivesNoNumberTwice() throws SQLException {
+        commit(
+                "CREATE SEQUENCE numbers INCREMENT -2; CREATE TABLE job (id smallserial, number int DEFAULT nextval('numbers'))");
+        assertOutlastsTheDisk("INSERT INTO job SELECT FROM generate_series(1, 3); DELETE FROM job", "job");
+        assertThat(rig.old.texts("SELECT nextval('job_id_seq') > 3 AND nextval('numbers') < -5"))
+                .containsExactly("t");
+
+        commit("ALTER TABLE job DROP number; DROP SEQUENCE numbers; CREATE TABLE \"Order\" (id serial PRIMARY KEY)");
+        assertThat(rig.amend().faults()).isEmpty();
+        commit("INSERT INTO \"Order\" DEFAULT VALUES");
+        assertThat(rig.old.texts(
+                        "SELECT relation FROM " + Names.of(Fixtures.DATASET).move() + ".newcomers"))
+                .containsOnly("public.job_id_seq");
+    }
+
+    private void assertOutlastsTheDisk(String write, String... tables) throws SQLException {
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit(write);
+        List<String> rows = rig.old.rowsOf(List.of(tables));
+        assertThat(rig.restore(earlier).old.rowsOf(List.of(tables))).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
     void aDiskFromBeforeTheTableWaitsForItsLastForm() throws SQLException {
         Database.Backup earlier = rig.backUp(rig.old);
         commit("CREATE TABLE draft AS SELECT 7 AS n, 0 AS spare; CREATE TABLE dropped AS SELECT 1");

@@ -92,7 +92,7 @@ BEGIN
       SELECT ROW(key, jsonb_agg(rows))::${code}.addition FROM (
         SELECT * FROM ${code}.added_rows(_keys)
         UNION ALL
-        SELECT ROW(${keyOfK})::${code}.key, jsonb_array_elements(a.rows) || '{"returned": true}'
+        SELECT ROW(${keyOfK})::${code}.key, jsonb_array_elements(a.rows) - 'due' || '{"returned": true}'
         FROM unnest(_keys) k, LATERAL (SELECT * FROM ${move}.added t WHERE ${versionMatches} OFFSET 0) a
         WHERE ARRAY[a.epoch, a.counter]
               = coalesce((SELECT ARRAY[t.epoch, t.counter] FROM ${state}.versions t WHERE ${versionMatches}), '{0, 0}')
@@ -194,7 +194,7 @@ BEGIN
   RETURN _undoing;
 END $switchback$;
 
--- Nothing tells which of several equal rows had a value, so their table counts as missing, and the value is only saved.
+-- Nothing tells which of several equal rows had a value, so to one row alone their table counts as missing.
 CREATE FUNCTION ${code}.table_of(_row jsonb) RETURNS regclass LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN (SELECT to_regclass(relation) FROM ${code}.record_keys
@@ -243,6 +243,95 @@ EXCEPTION
     RETURN false;
 END $switchback$;
 
+-- The rows of a record that has just been stored. Equal ones can stand for each other, so each takes the values of any one.
+-- Says whether all have theirs.
+CREATE FUNCTION ${code}.put_added_among_equals(_key ${code}.key, _relation text, _rows jsonb[]) RETURNS boolean
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _statement text;
+  _updated bigint := 0;
+  _outer text;
+  _ignored text;
+BEGIN
+  SELECT format(
+    'UPDATE %1$s t SET %2$s
+     FROM (SELECT t.tableoid, t.ctid, %3$s, row_number() OVER (PARTITION BY %3$s) FROM unnest($1) k, %1$s t WHERE %4$s) held(part, place, identity, n)
+     JOIN (SELECT r, r -> ''identity'', row_number() OVER (PARTITION BY r -> ''identity'') FROM unnest($2) r) sent(r, identity, n) USING (identity, n)
+     WHERE (t.tableoid, t.ctid) = (held.part, held.place)', relation,
+    string_agg(format('%1$I = (sent.r -> ''values'' ->> %1$L)::%2$s', name, format_type(atttypid, atttypmod)), ', '),
+    ${code}.as_texts(identity), matches)
+  INTO _statement
+  FROM ${code}.added_columns JOIN pg_attribute ON attrelid = to_regclass(relation) AND attname = name
+  WHERE relation = _relation AND _rows[1] -> 'values' -> name IS NOT NULL GROUP BY relation, identity, matches
+  HAVING count(*) = (SELECT count(*) FROM jsonb_object_keys(_rows[1] -> 'values'));
+  IF _statement IS NOT NULL THEN
+${beginStoring}
+    EXECUTE _statement USING ARRAY[_key], _rows;
+    GET DIAGNOSTICS _updated = ROW_COUNT;
+${endStoring}
+  END IF;
+  RETURN _updated = cardinality(_rows);
+-- A published table with no key takes no UPDATE.
+EXCEPTION WHEN generated_always OR object_not_in_prerequisite_state OR ${dataErrors} THEN
+  RETURN false;
+END $switchback$;
+
+-- Has those of these rows that are to change a unique value give it up, since they may have traded them.
+CREATE FUNCTION ${code}.park_added(_rows jsonb[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _outer text;
+  _ignored text;
+BEGIN
+${beginStoring}
+  PERFORM ${code}.park_value(c.relation, (
+    SELECT format('(SELECT %s) r WHERE %s', string_agg(format('%s AS %I', given, key), ', ') FILTER (WHERE part = 'values'),
+                  string_agg(format('t.%I = %s', key, given), ' AND ') FILTER (WHERE part = 'identity'))
+    FROM unnest('{identity, values}'::text[]) part CROSS JOIN jsonb_each_text(r -> part)
+    JOIN pg_attribute ON attrelid = to_regclass(c.relation) AND attname = key, format('%L::%s', value, format_type(atttypid, atttypmod)) given),
+    p.name, false, '{}'::text[])
+  FROM ${code}.added_columns c, ${code}.parkable_columns(c.relation) p, unnest(_rows) r
+  WHERE p.name = c.name AND NOT p.is_referred_to AND ${code}.table_of(r) = to_regclass(c.relation) AND r -> 'values' -> c.name IS NOT NULL
+    AND NOT EXISTS (SELECT jsonb_object_keys(r -> 'values') EXCEPT SELECT name FROM ${code}.added_columns WHERE relation = c.relation);
+${endStoring}
+END $switchback$;
+
+-- Returned values that a rule refused may fit once the others have come. They are tried together, and else one by one.
+CREATE FUNCTION ${code}.put_due_added() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _was_landing text := current_setting(${landing}, true);
+  _due jsonb[];
+BEGIN
+  IF NOT ${code}.has_added_columns_now() THEN
+    RETURN;
+  END IF;
+  _due := ARRAY(
+    SELECT r - 'due' FROM ${move}.added k, jsonb_array_elements(k.rows) r
+    WHERE k.rows @> '[{"due": true}]' AND r -> 'due' IS NOT NULL
+      AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (k.epoch, k.counter)));
+  IF _due = '{}' THEN
+    RETURN;
+  END IF;
+  PERFORM set_config(${landing}, 'on', true);
+  BEGIN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    PERFORM ${code}.park_added(_due);
+    IF NOT (SELECT bool_and(${code}.put_added(r, true)) FROM unnest(_due) r) THEN
+      RAISE check_violation;
+    END IF;
+  EXCEPTION WHEN check_violation THEN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    _due := ARRAY(SELECT r FROM unnest(_due) r WHERE ${code}.put_added(r, true));
+  END;
+  PERFORM set_config(${landing}, concat(_was_landing), true);
+  DELETE FROM ${state}.repairs WHERE rows -> 'added' IN (SELECT unnest(_due));
+  UPDATE ${move}.added t SET rows = staying FROM (
+    SELECT a.ctid, coalesce(jsonb_agg(r) FILTER (WHERE done IS NULL), '[]')
+    FROM ${move}.added a CROSS JOIN jsonb_array_elements(a.rows) r LEFT JOIN unnest(_due) done ON done = r - 'due'
+    WHERE a.rows @> '[{"due": true}]' GROUP BY 1) s(place, staying)
+  WHERE t.ctid = place;
+  DELETE FROM ${move}.added WHERE rows = '[]';
+END $switchback$;
+
 -- Follows the storing of these items of the parcel. Values that have come back to a disk without their column wait for
 -- it, and are saved as well, since it may never be added again.
 CREATE FUNCTION ${code}.keep_added(_parcel ${code}.parcel, _items ${code}.item[]) RETURNS void LANGUAGE plpgsql
@@ -253,6 +342,7 @@ DECLARE
   _row jsonb;
   _kept jsonb;
   _dropped text[];
+  _filled text[];
 BEGIN
   IF EXISTS (SELECT FROM ${move}.added) THEN
     DELETE FROM ${move}.added WHERE ctid = ANY (ARRAY(
@@ -266,11 +356,18 @@ BEGIN
     SELECT key, epoch, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
     _kept := '[]';
+    _filled := '{}';
+    IF _sent.rows @> '[{"returned": true}]' THEN
+      _filled := ARRAY(
+        SELECT r ->> 'relation' FROM ${code}.without_dropped(_sent.rows, _dropped) r
+        WHERE r -> 'returned' IS NOT NULL AND r ->> 'relation' = ANY (${sharingKeys})
+        GROUP BY 1 HAVING ${code}.put_added_among_equals(_sent.key, r ->> 'relation', array_agg(r)));
+    END IF;
     FOR _row IN SELECT ${code}.without_dropped(_sent.rows, _dropped) LOOP
       IF _row -> 'returned' IS NULL THEN
         _kept := _kept || _row;
-      ELSIF NOT ${code}.put_added(_row, true) THEN
-        _kept := _kept || (_row - 'returned');
+      ELSIF _row ->> 'relation' <> ALL (_filled) AND NOT ${code}.put_added(_row, true) THEN
+        _kept := _kept || (_row - 'returned' || '{"due": true}');
         INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(_sent.key), jsonb_build_object('added', _row - 'returned'));
       END IF;
     END LOOP;

@@ -132,6 +132,7 @@ BEGIN
     IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
       PERFORM ${code}.refill_newcomers();
     END IF;
+    PERFORM ${code}.put_due_added();
   END IF;
 END $switchback$;
 

@@ -3,7 +3,7 @@
 
 -- name: functions
 CREATE TABLE ${code}.held_back (${keyDefinition}, link integer NOT NULL, readmit bigint NOT NULL, epoch bigint NOT NULL, counter bigint NOT NULL, record text,
-                                clash boolean NOT NULL, PRIMARY KEY (${keyNames}));
+                                clash boolean NOT NULL, added jsonb, PRIMARY KEY (${keyNames}));
 
 -- Whether a trigger could take a spare value in these tables for a real one. 16 is UPDATE.
 CREATE FUNCTION ${code}.hear_of_updates(_relations oid[]) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
@@ -137,7 +137,8 @@ BEGIN
        WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
 END $switchback$;
 
--- Keeps these rejected items, and says whether it has stored them. More than one call can store wait for store_all_held_back.
+-- Keeps these rejected items, and says whether it has stored them. More than one call can store wait for store_all_held_back,
+-- and so does an earlier parcel's that has values of added columns.
 CREATE FUNCTION ${code}.store_with_held_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[])
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -154,7 +155,8 @@ BEGIN
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
   IF _kept = 0 OR NOT ${code}.lock_reconciling_links() OR (
-    SELECT count(*) > ${unitRecords} OR sum(octet_length(record)) > ${unitBytes} FROM (TABLE ${code}.held_back LIMIT ${unitRecords} + 1) few)
+    SELECT count(*) > ${unitRecords} OR sum(octet_length(record)) > ${unitBytes} OR count(added) > 0
+    FROM (TABLE ${code}.held_back LIMIT ${unitRecords} + 1) few)
   THEN
     RETURN false;
   END IF;
@@ -166,6 +168,20 @@ BEGIN
   END IF;
   RETURN CASE WHEN EXISTS (SELECT FROM ${code}.held_back WHERE NOT clash) THEN ${code}.store_held_back(_link, true) ELSE false END
      AND _kept = cardinality(_items);
+END $switchback$;
+
+-- Follows the landing of a parcel, of which some were rejected.
+CREATE FUNCTION ${code}.hold_back_added(_parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${code}.held_back t SET added = a.rows FROM ${code}.additions_in(_parcel) a, LATERAL (SELECT (a.key).*) k WHERE ${versionMatches};
+END $switchback$;
+
+-- A parcel with nothing but those values, of these records or of all.
+CREATE FUNCTION ${code}.added_held_back(_keys ${code}.key[], OUT _parcel ${code}.parcel) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  _parcel.unfit := (
+    SELECT '+' || ARRAY[NULL, array_agg(ROW(ROW(${keyNames}), added)::${code}.addition)::text]::text FROM ${code}.held_back
+    WHERE added IS NOT NULL AND (_keys IS NULL OR (${keyNames}) IN (SELECT * FROM unnest(_keys))) HAVING count(*) > 0);
 END $switchback$;
 
 -- As put, but it leaves the deferred rules to its caller.
@@ -181,6 +197,7 @@ BEGIN
   PERFORM ${code}.store_mending(_keys, _records, 'never');
   PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
   PERFORM ${code}.note_changed(unit::integer, array_agg(key)) FROM unnest(_items) GROUP BY unit;
+  PERFORM ${code}.keep_added(${code}.added_held_back(_keys), _items);
 END $switchback$;
 
 -- Stores them a parcelful at a time, and has the foreign keys checked at the end. A row can take a unique value only with the one that
@@ -188,7 +205,16 @@ END $switchback$;
 CREATE FUNCTION ${code}.store_in_parts() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[];
+  _adding_keys text;
+  _ending_loan text;
 BEGIN
+  SET CONSTRAINTS ALL IMMEDIATE;
+  IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
+    _adding_keys := ${code}.lift_newcomer_keys();
+  END IF;
+  PERFORM ${code}.park_added(ARRAY(SELECT ${code}.without_dropped(added, ARRAY(TABLE ${code}.dropped_origins)) FROM ${code}.held_back));
+  PERFORM ${code}.put_due_added();
+  _ending_loan := ${code}.lend_values(${code}.added_held_back(NULL));
   SET CONSTRAINTS ALL DEFERRED;
   PERFORM set_config(${parking}, 'on', true);
   FOR _keys IN
@@ -201,6 +227,11 @@ BEGIN
   END LOOP;
   PERFORM set_config(${parking}, '', true), set_config(${keysBeingPut}, '{}', true);
   SET CONSTRAINTS ALL IMMEDIATE;
+  EXECUTE _ending_loan;
+  IF _adding_keys IS NOT NULL THEN
+    PERFORM ${code}.refill_newcomers();
+    EXECUTE _adding_keys;
+  END IF;
   DELETE FROM ${code}.held_back;
 END $switchback$;
 

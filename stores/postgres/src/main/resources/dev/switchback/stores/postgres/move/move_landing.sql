@@ -311,6 +311,9 @@ BEGIN
     END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_values(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
+    IF _doubt IS NOT NULL THEN
+      PERFORM ${code}.hold_back_added(_parcel);
+    END IF;
     IF _undoing <> '' THEN
       EXECUTE _undoing;
     END IF;

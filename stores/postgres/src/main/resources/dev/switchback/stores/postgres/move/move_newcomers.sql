@@ -89,6 +89,26 @@ BEGIN
   PERFORM ${code}.post_newcomers(_ids);
 END $switchback$;
 
+-- A new sequence is kept as bounds that it has not passed. None is ever deleted, since its writers would then conflict.
+CREATE FUNCTION ${code}.keep_new_sequence(_sequence regclass) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _name text := ${code}.newcomer_name(_sequence);
+  _last numeric := pg_sequence_last_value(_sequence);
+  _ids uuid[];
+BEGIN
+  WITH come AS (
+    INSERT INTO ${move}.newcomers (relation, columns, content)
+    SELECT _name, 'sequence', bound FROM pg_sequence,
+      abs(seqincrement * greatest(least(1000, div(seqmax::numeric - seqmin, 1000 * abs(seqincrement::numeric))), 1)) stride,
+      concat(greatest(seqmin, least(seqmax, stride * (div(_last, stride) + sign(seqincrement::numeric))))) bound
+    WHERE seqrelid = _sequence AND _last IS NOT NULL AND NOT seqcycle AND NOT EXISTS (
+      SELECT FROM ${move}.newcomers
+      WHERE (relation, hashtext(columns), hashtext(content), content) = (_name, hashtext('sequence'), hashtext(bound), bound) OFFSET 0)
+    RETURNING id)
+  SELECT array_agg(id) INTO _ids FROM come;
+  PERFORM ${code}.post_newcomers(_ids);
+END $switchback$;
+
 CREATE FUNCTION ${code}.forget_gone_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _name text := '';
@@ -115,11 +135,12 @@ DO $switchback$ BEGIN
   END IF;
 END $switchback$;
 
--- The statements that give the table the rows that are kept for it. One that stays is updated, since others may refer to it.
+-- The statements that give the table the rows that are kept for it. Where others may refer to one that stays, it is updated.
 CREATE FUNCTION ${code}.refilling(_table regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _same text := coalesce((SELECT string_agg(format('t.%1$I = r.%1$I', attname), ' AND ') FROM pg_constraint
-                          JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = _table AND contype = 'p'), 'false');
+                          JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = _table AND contype = 'p'
+                            AND EXISTS (SELECT FROM pg_constraint WHERE _table IN (confrelid, pg_partition_root(confrelid)))), 'false');
   _settings text := (SELECT string_agg(format('%1$I = r.%1$I', attname), ', ') FROM pg_attribute
                      WHERE attrelid = _table AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attidentity <> 'a');
 BEGIN
@@ -134,6 +155,26 @@ BEGIN
     WHERE statement IS NOT NULL);
 END $switchback$;
 
+-- Drops the foreign keys of the newcomers that are to be filled, and gives the statements that add them again before the commit.
+-- Those would judge rows half way, and repeat actions whose results have come back already. One stays if its own rows have no copy.
+CREATE FUNCTION ${code}.lift_newcomer_keys() RETURNS text LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _due oid[] := ARRAY(SELECT to_regclass(relation) FROM ${move}.newcomers_due WHERE relation <> ALL (${code}.member_names()));
+  _dropping text;
+  _adding text;
+BEGIN
+  SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''),
+         string_agg(format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
+                           conrelid::regclass, conname, pg_get_constraintdef(k.oid), obj_description(k.oid, 'pg_constraint')), '' ORDER BY k.oid)
+  INTO _dropping, _adding
+  FROM pg_constraint k, coalesce(pg_partition_root(conrelid), conrelid) child, ${code}.newcomer_name(child) name
+  WHERE contype = 'f' AND conparentid = 0 AND ARRAY[child, coalesce(pg_partition_root(confrelid), confrelid)]::oid[] && _due
+    AND has_table_privilege(confrelid, 'REFERENCES')
+    AND (child = ANY (_due) OR name = ANY (${code}.member_names()) OR EXISTS (SELECT FROM ${move}.newcomers WHERE relation = name));
+  EXECUTE concat(_dropping);
+  RETURN concat(_adding);
+END $switchback$;
+
 -- As a readmit ends: fills the newcomers whose rows it has brought back, in one statement for their foreign keys' sake.
 -- What their triggers did has come back too.
 CREATE FUNCTION ${code}.refill_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
@@ -141,16 +182,22 @@ DECLARE
   _names text[];
   _tables oid[];
   _statement text;
+  _adding_keys text;
 BEGIN
+  _adding_keys := ${code}.lift_newcomer_keys();
+  PERFORM setval(seqrelid, (way * max(way * content::numeric))::bigint)
+  FROM ${move}.newcomers_due JOIN ${move}.newcomers USING (relation) JOIN pg_sequence ON seqrelid = to_regclass(relation), sign(seqincrement::numeric) way
+  WHERE CASE WHEN columns = 'sequence' THEN content::numeric BETWEEN seqmin AND seqmax END GROUP BY seqrelid, way
+  HAVING (max(way * content::numeric) > way * pg_sequence_last_value(seqrelid)) IS NOT FALSE;
   WITH due AS (DELETE FROM ${move}.newcomers_due RETURNING relation)
   SELECT array_agg(relation), array_remove(array_agg(to_regclass(relation)::oid), NULL) INTO _names, _tables
-  FROM due WHERE relation <> ALL (${code}.member_names());
+  FROM due WHERE relation <> ALL (${code}.member_names()) AND NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = to_regclass(relation));
   IF _names IS NULL THEN
     RETURN;
   END IF;
   FOR _statement IN
     SELECT format('%s (%s)', relation, columns) FROM (SELECT DISTINCT relation, columns FROM ${move}.newcomers WHERE relation = ANY (_names)) g
-    WHERE columns <> ${code}.columns_of(to_regclass(relation), '%I %s') OR row_security_active(to_regclass(relation))
+    WHERE columns NOT IN ('sequence', ${code}.columns_of(to_regclass(relation), '%I %s')) OR row_security_active(to_regclass(relation))
   LOOP
     RAISE 'make the table % again, with no policy that binds our role', _statement;
   END LOOP;
@@ -176,6 +223,8 @@ BEGIN
   LOOP
     EXECUTE _statement;
   END LOOP;
+  PERFORM ${code}.put_due_added();
+  EXECUTE _adding_keys;
 EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR data_exception OR syntax_error_or_access_rule_violation THEN
   RAISE object_not_in_prerequisite_state USING MESSAGE = format(
     'the restored store cannot take back the rows of its new tables, which are in %s: %s. To go on without them, run DELETE FROM %s.newcomers_due',

@@ -2,6 +2,17 @@
 -- They come with no trigger of ours, so the port asks at each commit, and the transaction's locks and counts tell.
 
 -- name: functions
+-- Whether a sequence is the group's own, or fills a table that is.
+CREATE FUNCTION ${code}.would_join(_sequence oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ${movesWhole} OR EXISTS (
+    SELECT FROM (SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, _sequence, 'pg_class'::regclass)
+                 UNION ALL
+                 SELECT adrelid FROM pg_depend JOIN pg_attrdef d ON (classid, objid) = (d.tableoid, d.oid)
+                 WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence)) filled(id)
+    JOIN pg_trigger ON tgrelid = id AND tgname = 'switchback_newcomer_' || id);
+END $switchback$;
+
 CREATE FUNCTION ${code}.require_only_members() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _table record;
@@ -11,17 +22,24 @@ BEGIN
   PERFORM ${code}.note_written_alone() FROM ${move}.fences WHERE slice = 0 AND alone;
   FOR _table IN
     SELECT coalesce(pg_partition_root(c.oid), c.oid) AS id, bool_or(l.mode <> 'RowExclusiveLock') AS altered, bool_or(written) AS written,
-           bool_and(pg_has_role(relowner, 'USAGE')) AS ours
+           bool_and(pg_has_role(relowner, 'USAGE')) AS ours, bool_and(c.relkind = 'S') AS is_sequence
     FROM pg_lock_status() l, LATERAL (SELECT oid, relowner, relkind, relpersistence, relnamespace FROM pg_class WHERE oid = l.relation OFFSET 0) c,
       LATERAL (SELECT pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) + pg_stat_get_xact_tuples_deleted(c.oid) > 0
                       OR NOT current_setting('track_counts')::boolean) w(written)
     WHERE l.pid = pg_backend_pid() AND l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
-      AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^"?(pg_|switchback[a-z]*_)'
+      AND c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND c.relnamespace::regnamespace::text !~ '^"?(pg_|switchback[a-z]*_)'
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = coalesce(pg_partition_root(c.oid), c.oid) AND tgname ~ 'switchback_(?!newcomer_)' OFFSET 0)
       -- A key's action takes a writer's lock even if it finds no row. TRUNCATE counts none, and takes the stronger lock.
-      AND (l.mode = 'AccessExclusiveLock' OR written)
-    GROUP BY 1 ORDER BY 1
+      AND CASE c.relkind WHEN 'S' THEN ${isOld} AND (pg_identify_object('pg_class'::regclass, c.oid, 0)).identity <> ALL (${sequences})
+               ELSE l.mode = 'AccessExclusiveLock' OR written END
+    GROUP BY 1 ORDER BY is_sequence, 1
   LOOP
+    IF _table.is_sequence THEN
+      IF _table.ours AND ${code}.would_join(_table.id) AND NOT current_setting('transaction_read_only')::boolean THEN
+        PERFORM ${code}.keep_new_sequence(_table.id) WHERE EXISTS (SELECT FROM ${code}.valid_fences WHERE authority);
+      END IF;
+      CONTINUE;
+    END IF;
     _mirrored := EXISTS (SELECT FROM ${move}.fences WHERE NOT alone);
     IF _mirrored AND ${movesWhole} AND _table.id IN (SELECT coalesce(pg_partition_root(id), id) FROM (${ofExtensions}) e) THEN
       RAISE feature_not_supported USING
